@@ -12,7 +12,7 @@ target_include_directories(fuzz_entry PUBLIC ${PROJECT_SOURCE_DIR}/tests)
 target_link_libraries(fuzz_entry PUBLIC stile_protocol stile_lanes)
 
 add_custom_target(fuzzers)
-foreach(name address config frames handle handshake inbox inbox_file key_file mooncake nixl
+foreach(name address config datagram frames handle handshake inbox inbox_file key_file mooncake nixl
     nixl_listener origin record_reader releases services signet target weights)
   add_executable(fuzz_${name} ${name}.cpp)
   set_target_properties(fuzz_${name} PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${CMAKE_CURRENT_BINARY_DIR})

@@ -34,6 +34,7 @@ struct Connection {
 class Attack {
  public:
   explicit Attack(Input input) : input_(input) {
+    origin_.turn_to(watch_, 0, {}, now_);
     if (input_.rest().size() % 3 == 0) origin_.make_soft();
   }
 
@@ -82,6 +83,8 @@ class Attack {
       case 5:
         for (auto ticks = input_.below(32); ticks > 0 && origin_.deadline() != kNever; --ticks) {
           now_ = std::max(now_, origin_.deadline()) + input_.below(2) * 90ms;
+          if (now_ >= watch_.deadline()) std::ignore = watch_.poll(now_);
+          origin_.heed_watch(now_);
           origin_.handle_timeout(now_);
         }
         break;
@@ -370,6 +373,8 @@ class Attack {
   std::map<std::uint64_t, GuardedMemory> tables_;  // By tag.
   std::size_t completed_ = 0;
   Debts debts_;
+  QuestionBudget question_budget_;
+  Watch watch_{kMaxLanes, question_budget_};
   Origin origin_{EndpointId{1}, {false, false, true}, tuning_, debts_};
   std::list<Connection> connections_;
   Instant now_{1h};

@@ -31,7 +31,7 @@ So the second question for such a cluster was: **does a sparing search keep the 
 
 ## What was changed
 
-[Overload](../docs/internals/overload.md#a-sparing-search) has the rules.
+[The new search](the-new-search.md) has since replaced these rules.
 
 - **A sparing search** makes 6 dials in a silence, and 11 if they are refused.
 - **A listener repeats its answer to a SYN once,** and not five times.
@@ -90,7 +90,7 @@ Now both take eight late peers, as holding messages already did. An excuse also 
 
 ## What is left
 
-- **A dead process is asked only in its turn,** if its machine lives and the node's line is long. To ask sooner takes three packets for each peer with held work, which [a full link does not have](../docs/internals/overload.md#the-two-seconds). Work for a process that has a successor waits for a turn like any other.
+- **A dead process is asked only in its turn,** if its machine lives and the node's line is long. To ask sooner takes three packets for each peer with held work, which a full link does not have. Work for a process that has a successor waits for a turn like any other.
 - **A paused process behind a full queue fails up to 10 s late.** Its kernel connects and acknowledges, just as that of one whose answers are being lost.
 - **Goodput at five times the cores was not measured again,** for want of idle ones. In a profile, the benchmark's own threads took 29%, and nothing of Stile's took over 3%. Each handoff still made 1.8 dials.
 - **A machine that cannot carry even the first contacts that come to it stays jammed.** That would take a window of less than one, or credits for contacts.

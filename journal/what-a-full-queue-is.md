@@ -22,7 +22,7 @@ So a dead lane, an outage and a paused peer each looked like a queue that overfl
 
 ## What was changed
 
-[Overload](../docs/internals/overload.md#a-full-queue) has the rules. They were added in the order of the history's complaints, so only some have a figure of their own.
+[The new search](the-new-search.md) has since replaced the rules. They were added in the order of the history's complaints, so only some have a figure of their own.
 
 | Change | What it gained |
 |---|---|

@@ -12,6 +12,11 @@ add_executable(stile-sim ${protocol})
 target_link_libraries(stile-sim PRIVATE stile_sim)
 target_link_options(stile-sim PRIVATE LINKER:--wrap=_Znwm,--wrap=_Znam)  # See shortage.cpp.
 
+file(GLOB fleet CONFIGURE_DEPENDS fleet/*.cpp)
+add_executable(stile-fleet ${fleet})
+target_include_directories(stile-fleet PRIVATE ${PROJECT_SOURCE_DIR})
+target_link_libraries(stile-fleet PRIVATE stile_protocol stile_config CLI11::CLI11)
+
 if(NOT STILE_BUILD_TESTS)
   return()
 endif()
@@ -28,8 +33,8 @@ add_test(NAME sim.ThePromisesHoldUnderSimulatedFaults COMMAND stile-sim --seeds 
 foreach(weather stormy calls devices takeover rationed slices)
   add_test(NAME sim.ThePromisesHoldThoughAdmissionHoldsWork.${weather} COMMAND stile-sim --weather ${weather} --holds --seeds 2000 --threads 1)
 endforeach()
-foreach(weather stormy calls)
-  add_test(NAME sim.ThePromisesHoldThoughTheSearchIsSparing.${weather} COMMAND stile-sim --weather ${weather} --sparing --seeds 2000 --threads 1)
+foreach(weather stormy calls rationed eclipse)
+  add_test(NAME sim.ThePromisesHoldThoughNoDatagramPasses.${weather} COMMAND stile-sim --weather ${weather} --no-datagrams --seeds 2000 --threads 1)
 endforeach()
 add_test(NAME sim.OnlyWhatIsAskedForPutsOffTheDeadline COMMAND stile-sim --weather deaf --seeds 3000 --threads 1)
 add_test(NAME sim.ADialThatNeverLeftWaitedForOurOwnThread COMMAND stile-sim --weather rationed --first 200206 --seeds 1)
@@ -57,6 +62,30 @@ add_test(NAME sim.APortFailsTowardsEveryPeerAtOnce COMMAND stile-sim --seeds 1 -
 # No operation fails, and some are retransmitted: the failure has met work.
 set_tests_properties(sim.APortFailsTowardsEveryPeerAtOnce PROPERTIES
                      PASS_REGULAR_EXPRESSION "stormy[ 0-9]+ 0 +[1-9][0-9]*\n" FAIL_REGULAR_EXPRESSION FAILED)
+if(NOT STILE_SANITIZE)
+  function(add_fleet_test name)
+    add_test(NAME sim.fleet.${name} COMMAND stile-fleet --capacity 250 ${ARGN})
+  endfunction()
+  add_fleet_test(RareContactsCatchUpAfterACut --load 0.5 --cut 1.5 --seconds 15 --most-dials 2 --catch-up-in 5)
+  add_fleet_test(SoDoesOneNodeWithOnePeer --load 0.8 --cut 3 --nodes 1 --peers 1 --seconds 30 --most-dials 2 --catch-up-in 20)
+  add_fleet_test(SoDoFiveHundredNodesAtFourFifths --load 0.8 --cut 1.5 --nodes 512 --seconds 40 --most-dials 2 --catch-up-in 30)
+  add_fleet_test(AndSixteenNodesWithOnePeer --capacity 125 --load 0.8 --cut 3 --nodes 16 --peers 1 --seconds 40 --most-dials 2 --catch-up-in 30)
+  add_fleet_test(AndSixteenNodesBehindAShortQueue --capacity 125 --queue-ms 20 --load 0.8 --cut 3 --nodes 16 --peers 1 --seconds 40 --most-dials 2 --catch-up-in 30)
+  add_fleet_test(AndOneNodeWithAThousandPeers --load 0.8 --cut 3 --nodes 1 --peers 1000 --seconds 30 --most-dials 2 --catch-up-in 20)
+  add_fleet_test(ALinkStaysFullOfWorkAtFiveTimesItsCapacity --load 5 --nodes 16 --seconds 5 --most-dials 2 --least-goodput 0.85)
+  add_fleet_test(PeersThatStopThereFailOnTime --load 5 --nodes 2 --peers 8 --stopped-peers 2 --seconds 5)
+  add_fleet_test(ManyThatStopLeaveTheLinkToTheLiving --capacity 125 --queue-ms 300 --load 0.85 --nodes 1 --peers 224 --stopped-peers 64 --seconds 16 --least-goodput 0.55 --latest-verdict 4)
+  add_fleet_test(AShortCutOfAFullLinkFailsNobody --capacity 125 --queue-ms 300 --load 2 --nodes 4 --peers 32 --cut 1.5 --fault-at 6 --seconds 10)
+  add_fleet_test(NorDoesAFullLinkThatPassesNoDatagrams --capacity 125 --load 2 --nodes 1 --peers 32 --no-datagrams --seconds 10)
+  # Each passes only if it exits with 1. See journal/bugs/lone-contacts-overflow-a-link.md.
+  function(add_known_fleet_test name)
+    add_test(NAME sim.fleet.KnownIssue${name} COMMAND bash -c [["$0" "$@"; test $? = 1]] $<TARGET_FILE:stile-fleet> --capacity 250 ${ARGN})
+  endfunction()
+  add_known_fleet_test(NodesThatHaveNeverMetAMachineDoNotCatchUpAtFourFifths --load 0.8 --cut 3 --seconds 20 --most-failed 100 --latest-verdict 60)
+  add_known_fleet_test(LoneContactsFailAtTwiceALinksCapacity --load 2 --nodes 512 --seconds 10 --most-failed 100)
+  add_fleet_test(AFirstContactPassesADeadFabricAtOnce --load 0.05 --dead-lanes 7 --seconds 5 --slowest 0.01)
+  add_fleet_test(DatagramsAloneKeepNoPeerAlive --load 0.05 --no-tcp --seconds 5)
+endif()
 add_test(NAME sim.ASeedReplaysExactly COMMAND bash -c
   [[trace() { "$0" "$@" --trace | sed '/^rare branch/,$d'; }
     alone=$(for seed in {1..20}; do trace --seeds 1 --first $seed; done)
@@ -101,14 +130,12 @@ if(NOT STILE_SANITIZE)
   # At these rates TCP alone can stand still for many seconds. And beside another machine, a queue
   # may drop every packet of one for two seconds: about one seed in 600, which no sender can help.
   # A seed that stands still ends there, so a peer that would be failed later goes unseen.
-  # No write crosses a queue that outlasts its lease, so those standstills are counted apart.
   add_test(NAME sim.NoPeerFailsOnALinkThatCreeps COMMAND bash -c [[
       said=$("$0" --weather creep --seeds 1200 --threads 1 2>&1)
       grep -E '^seed .*peer_failed|seeds failed' <<<"$said"
       grep -q 'of 1200 seeds failed' <<<"$said" &&
         test "$(grep -c '^seed .*beside other machines' <<<"$said")" -le 8 &&
-        test "$(grep -c '^seed .*stands still.* ms$' <<<"$said")" -le 95 &&
-        test "$(grep -c '^seed .*stands still.*outlasts a lease$' <<<"$said")" -le 260 &&
+        test "$(grep -c '^seed .*stands still' <<<"$said")" -le 95 &&
         ! grep -E '^(seed|FAILED) ' <<<"$said" |
           grep -qvE 'the work stands still, though|beside other machines']] $<TARGET_FILE:stile-sim>)
 

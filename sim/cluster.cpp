@@ -9,8 +9,10 @@ Cluster::Cluster(World& world)
   succeed(start_target());
   while (machines.size() < world.scenario.hosts) machines.emplace_back(world, machines.size());
   for (std::size_t index = 0; index < world.scenario.origins; ++index) {
-    origins.emplace_back(world, machines[index % machines.size()], network_, keys_, index,
-                         [this](Socket& end, OriginNode& origin) { return accept(end, origin); });
+    origins.emplace_back(
+        world, machines[index % machines.size()], network_, keys_, index,
+        [this](Socket& end, OriginNode& origin) { return accept(end, origin); },
+        [this](std::size_t lane) { return who_answers(lane); });
     applications.emplace_back(world, keys_, origins.back());
   }
 }
@@ -26,6 +28,13 @@ OriginNode::Answerer Cluster::accept(Socket& socket, OriginNode& origin) {
   }
   socket.close();
   return {};
+}
+
+protocol::Incarnation Cluster::who_answers(std::size_t lane) const {
+  const bool diverted = world_.now() < liar_.until && lane == liar_.lane;
+  const TargetNode& target = diverted ? *liar_.node : *holder_;
+  if (world_.now() < down_until_ || target.process.paused()) return protocol::Incarnation::unknown;
+  return protocol::Incarnation{target.memory.owner};
 }
 
 void Cluster::strike(Fault fault) {

@@ -32,6 +32,7 @@ class Cluster {
 
  private:
   OriginNode::Answerer accept(Socket& socket, OriginNode& origin);
+  [[nodiscard]] protocol::Incarnation who_answers(std::size_t lane) const;
   void impair_lanes(Fault fault, Duration span);
   void eclipse();
   void deafen_target(Duration span);

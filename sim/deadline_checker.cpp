@@ -23,13 +23,16 @@ constexpr Duration kLongestTimeToAnswer = 250ms;
 constexpr Duration kLongestWayBack = 300ms;
 /// What the origin may allow for two clocks to drift apart, as one part in so many.
 constexpr int kDrift = 28;
-/// A handshake that is under way at the deadline may be waited for.
+/// For the first question after a sign, the last answers, and a handshake that is under way.
 constexpr Duration kLongestOvertime = 250ms;
 /// A lane that passes only small packets answers probes, and is trusted for this long.
 constexpr Duration kTimeToDistrust = 2s;
 
-/// An endpoint that has had no answer for so long is asking for its held siblings too.
-constexpr Duration kTimeToNotice = 150ms;
+/// Without datagrams, a lane may go undialled for so long.
+constexpr Duration kBetweenBlindDials = 1500ms;
+
+/// The last questions are waited for.
+constexpr Duration kLastAnswer = 100ms;
 
 /// What a timer's precision adds to the two round trips that a lane needs when it comes back.
 constexpr Duration kMoment = 10ms;
@@ -60,13 +63,19 @@ Duration wait_for_a_turn(const World& world, Instant since) {
   return kLongestTurn + (world.narrow_until > since ? kTurn * std::ssize(scenario.fallbacks) : 0ms);
 }
 
+Duration round_of_turns(const Scenario& scenario) {
+  Duration time{};
+  for (std::size_t lane = 0; lane < scenario.lanes(); ++lane)
+    time += round_trip(scenario, lane) * 5 / 4 + kMoment;
+  return time;
+}
+
 // With fewer connections than lanes, each has to wait while the others are tried.
 Duration time_to_come_back(const Scenario& scenario, std::size_t lane) {
   Duration time = 2 * round_trip(scenario, lane) + kMoment;
-  if (scenario.own_descriptors == 0) return time;
-  for (std::size_t each = 0; each < scenario.lanes(); ++each)
-    time += round_trip(scenario, each) * 5 / 4 + kMoment;
-  return time;
+  // A whole handshake has to fit then, and not just a datagram's round trip.
+  if (scenario.bars_datagrams) time += longest_overtime(scenario);
+  return scenario.own_descriptors == 0 ? time : time + round_of_turns(scenario);
 }
 
 Duration longest_standstill(const World& world, Instant moved_at) {
@@ -77,7 +86,8 @@ Duration longest_standstill(const World& world, Instant moved_at) {
   const Duration handshake =
       scenario.round_trips(scenario.weather == Weather::eclipse || scenario.is_a_throng() ? 5 : 0);
   return kTimeToFailOver + time_to_retransmit(scenario) + unseen + handshake +
-         wait_for_a_turn(world, moved_at) + (world.narrow_until > moved_at ? kTimeToDistrust : 0s);
+         wait_for_a_turn(world, moved_at) + (world.narrow_until > moved_at ? kTimeToDistrust : 0s) +
+         (scenario.bars_datagrams ? kBetweenBlindDials : 0ms);
 }
 
 // The link has time meanwhile to carry four blocks for every sender.
@@ -111,8 +121,8 @@ void DeadlineChecker::starts_afresh() {
 }
 
 void DeadlineChecker::work_began_to_wait() {
-  answered_at_ = heard_us_at_ = began_at_ = clock_.now();
-  if (held_at_ == kNever) not_before_ = clock_.now() + kDeadline;
+  answered_at_ = heard_us_at_ = clock_.now();
+  not_before_ = clock_.now() + kDeadline;
   perhaps_answered();
 }
 
@@ -160,7 +170,7 @@ void DeadlineChecker::heard(const Arrival& arrival) {
     perhaps_answered_at_ = arrival.at;  // A slow thread tells the origin when it read its clock.
     return;
   }
-  not_after_ = std::max(not_after_, latest + kDeadline);
+  allow_from(latest);
 }
 
 // Nobody could date what the target writes better than by the promptest answer so far.
@@ -180,6 +190,15 @@ bool DeadlineChecker::is_unasked(Instant at) const {
   return at - std::max(answered_at_, clock_.at(world_.deaf_since)) > kLongestTimeToAnswer;
 }
 
+// What is read after a pause may be from before its end.
+void DeadlineChecker::allow_from(Instant sign_at) {
+  not_after_ = std::max(not_after_, sign_at + paused_since(sign_at) + kDeadline);
+}
+
+Duration DeadlineChecker::paused_since(Instant at) const {
+  return std::max(std::min(resumed_at_, clock_.now()) - std::max(paused_at_, at), 0ns);
+}
+
 void DeadlineChecker::perhaps_answered() {
   perhaps_answered_at_ = clock_.now();
   not_after_ = clock_.now() + kDeadline;
@@ -190,6 +209,12 @@ void DeadlineChecker::delivered(Duration ago) {
   not_after_ = std::max(not_after_, clock_.now() - ago + kDeadline);
 }
 
+void DeadlineChecker::answered(std::size_t lane, Instant asked_at, bool is_wanted) {
+  allow_from(asked_at);
+  if (is_wanted && known_since_[lane] <= clock_.when(asked_at))
+    not_before_ = std::max(not_before_, asked_at + kDeadline);
+}
+
 void DeadlineChecker::greeted() {
   greeted_at_ = clock_.now();
   if (shared_ != nullptr) shared_->greeted_at = greeted_at_;
@@ -197,9 +222,23 @@ void DeadlineChecker::greeted() {
 
 void DeadlineChecker::paused(Duration span) {
   span = clock_.measure(span);
+  not_after_ += span;
+  paused_at_ = clock_.now();
+  resumed_at_ = paused_at_ + span;
   if (clock_.now() + kUnnoticedPause < not_before_ && span > kUnnoticedPause) {
     not_before_ += span - kUnnoticedPause;
   }
+}
+
+void DeadlineChecker::frozen() {
+  paused_at_ = clock_.now();
+  resumed_at_ = kNever;
+}
+
+void DeadlineChecker::thawed() {
+  if (resumed_at_ != kNever) return;
+  resumed_at_ = clock_.now();
+  not_after_ += resumed_at_ - paused_at_;
 }
 
 void DeadlineChecker::still_waiting(Duration late) {
@@ -210,11 +249,17 @@ void DeadlineChecker::still_waiting(Duration late) {
     not_after_ =
         std::max(not_after_, (may_lag ? shared_->read_at : shared_->written_at) + kDeadline);
   }
-  not_after_ += late;
-  const Duration overtime = longest_overtime(world_.scenario);
+  // What a pause accounts for has been excused already.
+  not_after_ += late - paused_since(clock_.now() - late);
+  const Scenario& scenario = world_.scenario;
+  const Duration overtime = longest_overtime(scenario);
   const bool in_handshake = clock_.now() <= greeted_at_ + overtime;
-  world_.require(clock_.now() <= not_after_ + (in_handshake ? overtime : 0ms), Checker::deadline,
-                 "peer_failed is {} ms overdue", (clock_.now() - not_after_) / 1ms);
+  // No peer fails by the silence of datagrams alone, so each lane must have had a descriptor.
+  const Duration turns =
+      scenario.bars_datagrams && scenario.own_descriptors != 0 ? round_of_turns(scenario) : 0ns;
+  world_.require(clock_.now() <= not_after_ + turns + (in_handshake ? overtime : kLongestOvertime),
+                 Checker::deadline, "peer_failed is {} ms overdue",
+                 (clock_.now() - not_after_) / 1ms);
 }
 
 void DeadlineChecker::peer_failed(Instant last_progress) {
@@ -232,56 +277,30 @@ void DeadlineChecker::peer_failed(Instant last_progress) {
   }
   for (std::size_t lane = 0; lane < world_.scenario.lanes(); ++lane) {
     const bool eclipse = world_.scenario.weather == Weather::eclipse;
-    Duration needed = eclipse
-                          ? time_to_come_back(world_.scenario, lane)
-                          : kTimeToFindALane + wait_for_a_turn(world_, world_.now() - kDeadline);
-    if (world_.scenario.sparing) needed = kDeadline;
-    const Duration span = eclipse ? std::min(needed, kDeadline) : kDeadline;
-    const Duration spell = longest_sound_spell(lane, world_.now() - span);
+    const Duration needed =
+        eclipse ? time_to_come_back(world_.scenario, lane)
+                : kTimeToFindALane + wait_for_a_turn(world_, world_.now() - kDeadline);
+    // Dials alone are too few to catch a lane that comes back and goes again.
+    const bool must_stay = eclipse || world_.scenario.bars_datagrams;
+    const Duration span = must_stay ? std::min(needed, kDeadline) : kDeadline;
+    // The two seconds were over when the last questions left, or before a handshake's overtime.
+    const Instant end = std::min(world_.now() - kLastAnswer, clock_.when(not_after_));
+    // But a last call by TCP is still under way.
+    const Duration rest = world_.scenario.bars_datagrams ? world_.now() - end : 0ns;
+    const Duration spell = longest_sound_spell(lane, end - span, end + rest) - rest;
     world_.require(spell < needed, Checker::deadline,
                    "peer_failed, though lane {} was sound for {} ms of the last 2 s", lane,
                    spell / 1ms);
   }
 }
 
-void DeadlineChecker::follow_hold(bool is_set_aside, bool has_work, std::uint64_t floor) {
-  if (held_at_ != kNever && (!has_work || floor != held_floor_)) {
-    std::erase(shared_->held, this);
-    held_at_ = asked_for_at_ = kNever;
-    if (has_work) not_before_ = clock_.now() + kDeadline;
-  }
-  if (held_at_ != kNever || !is_set_aside) return;
-  shared_->held.push_back(this);
-  held_at_ = clock_.now();
-  held_floor_ = floor;
-  not_before_ = held_at_ + kDeadline;
-}
-
-Instant DeadlineChecker::anybody_heard_at() const {
-  return std::max(shared_->read_at, shared_->greeted_at);
-}
-
-void DeadlineChecker::asks_for_siblings() {
-  const Instant now = clock_.now();
-  if (now - std::max(began_at_, anybody_heard_at()) < kTimeToNotice) return;
-  for (DeadlineChecker* each : shared_->held) {
-    if (each->asked_for_at_ == kNever || each->asked_for_at_ < anybody_heard_at())
-      each->asked_for_at_ = now;
-  }
-}
-
-void DeadlineChecker::stops_asking() {
-  for (DeadlineChecker* each : shared_->held) each->asked_for_at_ = kNever;
-}
-
-// A thread that is far behind has excuses of its own, which still_waiting() judges.
+// A thread that is slow has excuses of its own, which still_waiting() judges.
 void DeadlineChecker::still_held() {
-  if (asked_for_at_ == kNever || asked_for_at_ < anybody_heard_at() ||
-      world_.scenario.step_cost > 0ns)
-    return;
-  const Duration late = clock_.now() - asked_for_at_ - kDeadline;
-  world_.require(late <= kLongestOvertime - kTimeToNotice, Checker::deadline,
-                 "peer_failed of held work is {} ms overdue", late / 1ms);
+  const Scenario& scenario = world_.scenario;
+  if (scenario.step_cost > 0ns || (shared_ == nullptr && scenario.has_faults())) return;
+  if (shared_ != nullptr) not_after_ = std::max(not_after_, shared_->written_at + kDeadline);
+  world_.require(clock_.now() <= not_after_ + kLongestOvertime, Checker::deadline,
+                 "peer_failed of held work is {} ms overdue", (clock_.now() - not_after_) / 1ms);
 }
 
 // The clocks may have drifted for as long as they have not been compared.
@@ -293,7 +312,6 @@ void DeadlineChecker::reset_is_held(Instant until) {
 }
 
 void DeadlineChecker::standing_still(Instant moved_at) {
-  if (world_.scenario.sparing) return;  // Such a search is bound only by the deadline.
   // In a throng, one may wait for as long as others have their turns.
   if (shared_ != nullptr) moved_at = std::max(moved_at, world_.progress_at);
   const Duration limit = longest_standstill(world_, moved_at);
@@ -303,7 +321,7 @@ void DeadlineChecker::standing_still(Instant moved_at) {
   if (world_.now() - since < limit) return;
   const bool outlasts_a_lease = wait_in_a_full_queue(world_.scenario) > protocol::kLeaseTerm;
   for (std::size_t lane = 0; lane < world_.scenario.lanes(); ++lane) {
-    const Duration spell = longest_sound_spell(lane, since);
+    const Duration spell = longest_sound_spell(lane, since, world_.now());
     world_.require(spell < limit, Checker::failover,
                    "the work stands still, though lane {} was sound for {} ms{}", lane, spell / 1ms,
                    outlasts_a_lease ? ", behind a queue that outlasts a lease" : "");
@@ -337,16 +355,16 @@ Instant DeadlineChecker::findable_since(std::size_t lane) const {
                   shortest ? std::ranges::min(measured_since_) : measured_since_[lane]);
 }
 
-Duration DeadlineChecker::longest_sound_spell(std::size_t lane, Instant since) const {
+Duration DeadlineChecker::longest_sound_spell(std::size_t lane, Instant since, Instant end) const {
   if (findable_since(lane) == kNever) return {};
   Instant sound_from = std::max(since, findable_since(lane));
   Duration longest{};
   for (const Impairment& impairment : world_.impairments) {
     if ((impairment.lanes >> lane & 1U) == 0) continue;
-    longest = std::max(longest, impairment.from - sound_from);
+    longest = std::max(longest, std::min(impairment.from, end) - sound_from);
     sound_from = std::max(sound_from, impairment.until);
   }
-  return std::max(longest, world_.now() - sound_from);
+  return std::max(longest, end - sound_from);
 }
 
 }  // namespace stile::sim

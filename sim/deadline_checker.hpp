@@ -16,7 +16,6 @@ class DeadlineChecker {
     Instant written_at{};  ///< The latest bytes.
     Instant read_at{};
     Instant greeted_at{};
-    std::vector<DeadlineChecker*> held;
   };
 
   /// The two seconds are by the origin's `clock`. `shared` is null but in a throng.
@@ -47,21 +46,21 @@ class DeadlineChecker {
   void perhaps_answered();
   /// The target's kernel acknowledged something so long `ago`, on a connection that is up.
   void delivered(Duration ago);
-  /// The target has spoken in a handshake.
+  /// A datagram of then has been answered, by the process that it wants, or where any will do.
+  void answered(std::size_t lane, Instant asked_at, bool is_wanted);
+  /// A handshake has advanced.
   void greeted();
   void welcomed(std::size_t lane);
   /// The origin's process is being stopped for this long.
   void paused(Duration span);
+  /// Or until it is thawed.
+  void frozen();
+  void thawed();
 
   /// The origin's timer has run, `late` after it was due, and work still waits.
   void still_waiting(Duration late);
   void peer_failed(Instant last_progress);
-  /// After every call. Work stays on its peer's clock from a hold until its `floor` moves.
-  void follow_hold(bool is_set_aside, bool has_work, std::uint64_t floor);
-  /// Its timer has run, so it is asking for those that are held too.
-  void asks_for_siblings();
-  /// Its node has put its silence down to overload.
-  void stops_asking();
+  /// The same, while its own node holds it.
   void still_held();
   /// A reset has been answered, and is to complete then.
   void reset_is_held(Instant until);
@@ -75,10 +74,11 @@ class DeadlineChecker {
  private:
   [[nodiscard]] bool is_unasked(Instant at) const;
   [[nodiscard]] Instant findable_since(std::size_t lane) const;
-  [[nodiscard]] Instant anybody_heard_at() const;
+  void allow_from(Instant sign_at);
+  [[nodiscard]] Duration paused_since(Instant at) const;
   void compare_clocks(const Arrival& arrival);
   [[nodiscard]] Duration uncertainty() const;
-  [[nodiscard]] Duration longest_sound_spell(std::size_t lane, Instant since) const;
+  [[nodiscard]] Duration longest_sound_spell(std::size_t lane, Instant since, Instant end) const;
 
   World& world_;
   const LocalClock& clock_;
@@ -92,12 +92,10 @@ class DeadlineChecker {
   Instant not_before_{};
   Instant not_after_{};
   Instant greeted_at_{};
+  Instant paused_at_{};
+  Instant resumed_at_{};
   Instant compared_at_ = kNever;  // When an answer last let the two clocks be compared,
   Duration uncertainty_{};        // and how far out that may be.
-  Instant began_at_{};
-  Instant held_at_ = kNever;
-  Instant asked_for_at_ = kNever;  // Since then a sibling has asked in vain.
-  std::uint64_t held_floor_ = 0;
   bool datable_ = false;
   bool asked_ = false;
 };

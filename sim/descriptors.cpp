@@ -37,7 +37,6 @@ void Descriptors::serve_line() {
 protocol::Pressure Descriptors::pressure() const {
   const bool is_full = line_.size() > free_;
   return {.one_lane = world_.scenario.one_lane || world_.now() < crowded_until_,
-          .is_tight = is_full || 4 * (free_ - line_.size()) < count_,
           .dials_wait = is_full,
           .is_full = is_full};
 }

@@ -105,7 +105,7 @@ int main(int argc, char** argv) try {
       ->needs("--weather");
   app.add_flag("--holds", options.choices.holds, "Admission holds endpoints at random")
       ->needs("--weather");
-  app.add_flag("--sparing", options.choices.sparing, "Endpoints search as behind a full queue")
+  app.add_flag("--no-datagrams", options.choices.bars_datagrams, "A firewall bars UDP")
       ->needs("--weather");
   app.add_flag("--stop-early", options.stop_early, "Start no more seeds once one has failed");
   CLI11_PARSE(app, argc, argv);
@@ -114,7 +114,7 @@ int main(int argc, char** argv) try {
         static_cast<Weather>(std::ranges::find(kWeatherNames, weather) - kWeatherNames.begin());
     replay_flags = " --weather " + weather + (options.choices.holds ? " --holds" : "") +
                    (options.choices.credits ? " --credits" : "") +
-                   (options.choices.sparing ? " --sparing" : "");
+                   (options.choices.bars_datagrams ? " --no-datagrams" : "");
   }
   return run(options);
 } catch (const std::exception& error) {

@@ -20,12 +20,18 @@ Network::Network(World& world) : conditions(world.scenario.lanes()), world_(worl
   if (world.scenario.links) fabric_.emplace(world);
 }
 
+std::optional<Route> Network::route(std::size_t host, std::size_t lane, Side to) {
+  if (!fabric_) return std::nullopt;
+  const Instant& deaf_until = conditions[lane].deaf_until.at(static_cast<std::size_t>(to));
+  return to == Side::target ? fabric_->to_target(host, lane, deaf_until)
+                            : fabric_->from_target(host, lane, deaf_until);
+}
+
 Socket& Network::dial(std::size_t host, std::size_t lane, std::function<void(Socket&)> accept) {
   Connection& connection = connections_.emplace_back(world_, conditions[lane], lane);
   if (fabric_) {
-    const auto& [origin_is_deaf_until, target_is_deaf_until] = conditions[lane].deaf_until;
-    const Route there = fabric_->to_target(host, lane, target_is_deaf_until);
-    const Route back = fabric_->from_target(host, lane, origin_is_deaf_until);
+    const Route there = *route(host, lane, Side::target);
+    const Route back = *route(host, lane, Side::origin);
     connection.at_target.lay(there, back);
     connection.at_origin.lay(back, there);
   }

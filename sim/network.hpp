@@ -143,6 +143,8 @@ class Network {
   /// The origin's end. `accept` gets the other when the handshake reaches it.
   [[nodiscard]] Socket& dial(std::size_t host, std::size_t lane,
                              std::function<void(Socket&)> accept);
+  /// The way to that side, if there are links.
+  [[nodiscard]] std::optional<Route> route(std::size_t host, std::size_t lane, Side to);
   /// Resets every connection of the lane.
   void sever(std::size_t lane);
 

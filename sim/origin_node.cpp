@@ -20,13 +20,12 @@ class OriginNode::Timer final : public Task {
       co_await sleep(node_.clock_.when(node_.origin_.deadline()));
     }
   }
-  [[nodiscard]] bool is_urgent() const override { return node_.part_.speaks; }
 
   OriginNode& node_;
 };
 
 OriginNode::OriginNode(World& world, Machine& machine, Network& network, const Keys& keys,
-                       std::size_t its_index, Accept accept)
+                       std::size_t its_index, Accept accept, const Lookout::WhoAnswers& who_answers)
     : index(its_index),
       process(world, world.scenario.step_cost > 0ns ? &machine.core : nullptr),
       ledger(world, keys, machine, index),
@@ -35,6 +34,11 @@ OriginNode::OriginNode(World& world, Machine& machine, Network& network, const K
       clock_(machine.clock),
       network_(network),
       accept_(std::move(accept)),
+      lookout_(in_throng_ && machine.lookout
+                   ? *machine.lookout
+                   : (in_throng_ ? machine.lookout : own_lookout_)
+                         .emplace(world, in_throng_ ? machine.process : process, clock_, network,
+                                  machine.index, who_answers)),
       origin_(protocol::EndpointId{world.random.bits()},
               world.scenario.given_lane ? std::vector{false} : world.scenario.fallbacks,
               world.scenario.tuning, machine.debts),
@@ -43,11 +47,17 @@ OriginNode::OriginNode(World& world, Machine& machine, Network& network, const K
       timer_(std::make_unique<Timer>(*this)) {
   std::ignore = world.random.below(3);  // The seeds that tests name were found with this draw.
   origin_.set_pressure({.one_lane = world.scenario.one_lane});
+  turn_to_watch();
   if (world.scenario.soft) origin_.make_soft();
+  origin_.share(machine.congestion);
   if (Descriptors* const all = descriptors()) all->enrol(*this);
 }
 
 OriginNode::~OriginNode() = default;
+
+void OriginNode::wake_timer() {
+  timer_->wake();
+}
 
 // What throws is issued again, and then fails, as it does in the node.
 void OriginNode::issue(const protocol::Request& request) {
@@ -68,6 +78,7 @@ void OriginNode::fence() {
 void OriginNode::reset(bool tagged) {
   const OptionalTag tag = ledger.reset(tagged);
   deadline_checker_.starts_afresh();
+  was_set_aside_ = false;
   if (!attempt([&] { origin_.reset(tag); })) origin_.flush(tag);
 }
 
@@ -79,13 +90,11 @@ void OriginNode::cancel() {
 void OriginNode::submit() {
   tempt_holder();
   if (!origin_.is_waiting()) {
-    deadline_checker_.work_began_to_wait();
+    if (!was_set_aside_) deadline_checker_.work_began_to_wait();
     progress_at_ = world_.now();
-    if (in_throng_) seeker().begin_to_wait(now());
   }
   heed_cache();
   if (world_.scenario.requests % 3 == 0) origin_.widen();  // As after a ping.
-  heed_queue();
   attempt([&] {
     for (std::uint8_t lane = 0; !origin_.is_waiting() && lane < world_.scenario.lanes(); ++lane)
       origin_.heed_record(protocol::LaneId{lane}, machine_.port_records.read({lane}, now()), now());
@@ -111,7 +120,7 @@ void OriginNode::trim() {
 }
 
 void OriginNode::pause(Instant until) {
-  if (until != kNever) deadline_checker_.paused(until - world_.now());
+  until == kNever ? deadline_checker_.frozen() : deadline_checker_.paused(until - world_.now());
   process.pause(until);
 }
 
@@ -122,6 +131,7 @@ void OriginNode::stall(Instant until) {
 
 void OriginNode::thaw() {
   stalled_until_ = world_.now();
+  deadline_checker_.thawed();
   process.resume();
 }
 
@@ -146,15 +156,6 @@ void OriginNode::learn_lanes() {
   deadline_checker_.told_of(count);
   origin_.reserve_lanes(count);
   attempt([&] { origin_.handle_lanes(fallbacks, clock_.now()); });
-}
-
-void OriginNode::heed_queue() {
-  origin_.set_sparing(world_.scenario.sparing && (!origin_.is_connected() || !origin_.has_bulk()));
-  for (std::size_t lane = 0; lane < world_.scenario.lanes(); ++lane) {
-    origin_.set_queue(
-        protocol::LaneId{static_cast<std::uint8_t>(lane)},
-        machine_.queue.read({.lane = static_cast<unsigned>(network_lane(lane))}, clock_.now()));
-  }
 }
 
 Priority OriginNode::priority() const {
@@ -182,7 +183,14 @@ void OriginNode::follow_gets() {
 
 void OriginNode::handle_timeout() {
   heed_cache();
-  heed_queue();
+  // Only there is a link's queue made to be so deep that TCP's word counts.
+  if (world_.scenario.weather == Weather::creep) {
+    for (const auto& each : connections_) each->report_delivery();
+  }
+  origin_.heed_deep_queues(Outbound::tcp_state, now());
+  attempt([&] { origin_.heed_watch(now(), Outbound::has_unread_bytes); });
+  follow_up();
+  if (origin_.must_dial()) holder_->wake();
   const Instant due = origin_.deadline();
   if (clock_.now() < due) return;
   world_.trace("origin {}: timer", index);
@@ -201,24 +209,13 @@ void OriginNode::handle_timeout() {
     awaited_credit_at_ = std::min(world_.now(), deadline_checker_.turn_due_by(moved_at));
   }
   deadline_checker_.standing_still(std::max(moved_at, awaited_credit_at_));
-  // Only there is a link's queue made to be so deep that TCP's word counts.
-  if (world_.scenario.weather == Weather::creep) {
-    for (const auto& each : connections_) each->report_delivery();
-  }
-  origin_.heed_deep_queues(Outbound::tcp_state, now());
   if (in_throng_) {
-    heed_siblings(now() - due);
     origin_.handle_timeout(now(), now() - due, Outbound::has_unread_bytes);
   } else {
     attempt([&] { origin_.handle_timeout(now()); });
   }
-  confer();
   if (!origin_.failure()) deadline_checker_.still_waiting(clock_.now() - due);
   follow_up();
-}
-
-bool OriginNode::has_unread_bytes(const protocol::OriginChannel& channel) {
-  return Outbound::has_unread_bytes(channel);
 }
 
 Duration OriginNode::longest_held_question() const {
@@ -235,6 +232,7 @@ bool OriginNode::in_motion() const {
 }
 
 void OriginNode::follow_up() {
+  heed_earlier_answer();
   world_.require(origin_.counters().connections_refused == 0, Checker::spurious,
                  "the origin took one of the target's frames for malformed");
   while (protocol::OriginChannel* channel = origin_.poll_wakeup()) {
@@ -248,7 +246,8 @@ void OriginNode::follow_up() {
   }
   while (const auto found = origin_.poll_finding())
     machine_.port_records.note({protocol::raw(found->first)}, found->second, now());
-  follow_hold();
+  was_set_aside_ =
+      origin_.is_set_aside() || (was_set_aside_ && origin_.has_work() && !origin_.is_waiting());
   if (origin_.held_until() != kNever) deadline_checker_.reset_is_held(origin_.held_until());
   timer_->wake_by(clock_.when(origin_.deadline()));
   const std::uint64_t calls = ledger.entries() - origin_.retired();

@@ -3,10 +3,11 @@
 #pragma once
 
 #include <functional>
+#include <map>
 #include <memory>
 #include <vector>
 
-#include "protocol/search/seeker.hpp"
+#include "protocol/origin.hpp"
 #include "sim/deadline_checker.hpp"
 #include "sim/ledger.hpp"
 #include "sim/machine.hpp"
@@ -27,7 +28,7 @@ class OriginNode {
   using Accept = std::function<Answerer(Socket&, OriginNode&)>;
 
   OriginNode(World& world, Machine& machine, Network& network, const Keys& keys,
-             std::size_t its_index, Accept accept);
+             std::size_t its_index, Accept accept, const Lookout::WhoAnswers& who_answers);
   OriginNode(const OriginNode&) = delete;
   OriginNode& operator=(const OriginNode&) = delete;
   ~OriginNode();
@@ -71,16 +72,12 @@ class OriginNode {
   [[nodiscard]] std::size_t network_lane(std::size_t lane) const;
   void learn_lanes();
   void tempt_holder();
-  [[nodiscard]] static bool has_unread_bytes(const protocol::OriginChannel& channel);
-  void confer();
-  void follow_hold();
+  void turn_to_watch();
+  void heed_earlier_answer();
+  void wake_timer();
   /// False if memory ran out in the call, and the origin has been abandoned.
   template <typename Call>
   bool attempt(Call call);
-  [[nodiscard]] static const SocketAddress& port(std::size_t lane);
-  [[nodiscard]] protocol::Seeker seeker();
-  void heed_siblings(Duration worked);
-  void heed_queue();
   /// Its machine's, its own, or null if it has plenty.
   [[nodiscard]] Descriptors* descriptors();
   void heed_cache();
@@ -99,18 +96,20 @@ class OriginNode {
   Network& network_;
   const Accept accept_;
   const bool in_throng_ = world_.scenario.is_a_throng();
+  std::optional<Lookout> own_lookout_;
+  Lookout& lookout_;
   protocol::Origin origin_;
-  protocol::Seeker::Part part_;
   Descriptors own_descriptors_{world_, world_.scenario.own_descriptors};
   Shortage shortage_;
   DeadlineChecker deadline_checker_;
+  std::map<protocol::Incarnation, protocol::Watch::Answer> strangers_answers_;
   Instant progress_at_{};
   Instant stalled_until_{};
   Instant awaited_credit_at_{};
   std::uint64_t retired_ = 0;
+  bool was_set_aside_ = false;  // Its silence has gone on since.
   std::unique_ptr<Timer> timer_;
   std::unique_ptr<Task> holder_;
-  protocol::SharedDeadline::Member* share_ = nullptr;  // The holder's, in a throng.
   std::vector<std::unique_ptr<Outbound>> connections_;
   std::size_t open_connections_ = 0;
   std::array<protocol::JoinBackoff, kMaxLanes> join_backoffs_;

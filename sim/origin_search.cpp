@@ -1,29 +1,28 @@
-// What an endpoint of a throng shares with the others: the search for their peer, and descriptors.
-#include <array>
-
+// What an endpoint of a throng shares with the others: the watch on their peer, and descriptors.
 #include "sim/origin_node.hpp"
 
 namespace stile::sim {
-namespace {
 
-const std::array<LaneAddress, kMaxLanes>& target_lanes() {
-  static const auto lanes = [] {
-    std::array<LaneAddress, kMaxLanes> all;
-    for (std::uint16_t port = 0; LaneAddress & lane : all) lane.socket.port = ++port;
-    return all;
-  }();
-  return lanes;
+void OriginNode::turn_to_watch() {
+  const auto wake = [](void* self) {
+    Shortage::exempt([&] { static_cast<OriginNode*>(self)->wake_timer(); });
+  };
+  const auto first = static_cast<unsigned>(network_lane(0));
+  origin_.turn_to(lookout_.watch, first, {wake, this}, now());
+  lookout_.witnesses.emplace_back([this](const protocol::Watch::Answer& answer) {
+    const protocol::Incarnation wanted = origin_.wanted();
+    if (wanted == protocol::Incarnation::unknown || wanted == answer.process) {
+      deadline_checker_.answered(answer.lane, answer.asked_at, wanted == answer.process);
+    } else {
+      strangers_answers_[answer.process] = answer;
+    }
+  });
 }
 
-}  // namespace
-
-const SocketAddress& OriginNode::port(std::size_t lane) {
-  return target_lanes().at(lane).socket;
-}
-
-protocol::Seeker OriginNode::seeker() {
-  const auto lanes = std::span(target_lanes()).first(world_.scenario.lanes());
-  return {origin_, part_, machine_.search, {lanes, 0, port(0)}, origin_.wanted()};
+// A first contact takes whichever process it meets for its peer, and that may have answered before.
+void OriginNode::heed_earlier_answer() {
+  if (const auto answer = strangers_answers_.extract(origin_.wanted()))
+    deadline_checker_.answered(answer.mapped().lane, answer.mapped().asked_at, /*is_wanted=*/false);
 }
 
 Descriptors* OriginNode::descriptors() {
@@ -32,15 +31,7 @@ Descriptors* OriginNode::descriptors() {
 }
 
 void OriginNode::heed_cache() {
-  if (descriptors() != nullptr) seeker().set_pressure(descriptors()->pressure(), now());
-}
-
-void OriginNode::heed_siblings(Duration worked) {
-  seeker().heed_lag(worked, now());
-  heed_cache();
-  if (!origin_.is_in_doubt(now())) return;
-  seeker().heed_ports(now());
-  seeker().heed_proof();
+  if (descriptors() != nullptr) origin_.set_pressure(descriptors()->pressure());
 }
 
 void OriginNode::yield() {

@@ -171,7 +171,6 @@ void OriginNode::Outbound::prepare_to_write() {
   channel_.priority = node_.priority();
   if (channel_.state != protocol::OriginChannel::State::dialling) return;
   node_.deadline_checker_.greeted();
-  if (node_.in_throng_) node_.seeker().handle_opening(channel_, node_.now());
 }
 
 bool OriginNode::Outbound::link_runs_out() {
@@ -241,7 +240,6 @@ template <typename Call>
 void OriginNode::Outbound::take_frames(bool any, Instant at, Call call) {
   const protocol::Sequence floor = origin_.floor();
   const Instant probed_at = channel_.probe.composed_at();
-  const Instant silent_since = origin_.silent_since();
   const bool was_closed = channel_.is_closed();
   const bool was_up = channel_.is_up();
   const bool was_silent = channel_.is_silent();
@@ -251,10 +249,6 @@ void OriginNode::Outbound::take_frames(bool any, Instant at, Call call) {
   const bool was_reset = was_resetting && !origin_.is_resetting() && !origin_.failure();
   const bool progress = origin_.floor() > floor || was_reset;
   if (origin_.floor() > floor && !origin_.failure()) node_.ledger.settled(floor);
-  if (any && node_.in_throng_) {
-    node_.seeker().handle_heard(channel_, was_up, silent_since, at, [] { return 0ns; });
-    node_.seeker().share_proof(port(socket_->lane()));
-  }
   // A welcome is no answer. A whole report in the same read is one, as of when it was written.
   const bool reported = channel_.is_up() && channel_.reports.is_used();
   if (any && (was_up || progress || reported)) {

@@ -29,8 +29,6 @@ class OriginNode::Outbound final : public Task {
   Routine run() override;
   [[nodiscard]] bool ready() const override;
 
-  [[nodiscard]] bool is_urgent() const override { return node_.part_.speaks; }
-
   // outbound_dial.cpp: how it begins and ends.
   bool may_dial();
   void dial();

@@ -12,18 +12,11 @@ bool OriginNode::Outbound::may_dial() {
   if (!channel_.dial.is_queued()) {
     node_.deadline_checker_.dialled(node_.now() - std::min(called_at_, node_.now()));
     if (node_.descriptors() == nullptr) {
-      origin_.handle_dialling(channel_, node_.now());
+      node_.attempt([&] { origin_.handle_claim(channel_, true, node_.now()); });
+      node_.follow_up();
       return true;
     }
     called_at_ = kNever;
-    bool goes = true;
-    if (node_.in_throng_) {
-      goes = node_.seeker().admit(channel_, node_.now());
-    } else {
-      origin_.handle_dialling(channel_, node_.now());
-    }
-    node_.follow_up();
-    if (!goes || channel_.is_closed()) return false;
   }
   Descriptors& descriptors = *node_.descriptors();
   is_turned_down_ = channel_.dial.need() == protocol::Dial::Need::optional &&
@@ -31,7 +24,7 @@ bool OriginNode::Outbound::may_dial() {
   if (is_turned_down_) return false;
   has_descriptor_ = origin_.may_claim(channel_) && descriptors.claim(*this);
   node_.heed_cache();
-  node_.attempt([&] { node_.seeker().handle_claim(channel_, has_descriptor_, node_.now()); });
+  node_.attempt([&] { origin_.handle_claim(channel_, has_descriptor_, node_.now()); });
   node_.follow_up();
   return has_descriptor_;
 }
@@ -55,14 +48,7 @@ void OriginNode::Outbound::note_connected() {
   trace("has connected");
   node_.deadline_checker_.greeted();
   const Duration round_trip = 2 * world_.scenario.latencies[socket_->lane()];
-  node_.machine_.queue.observe({.lane = static_cast<unsigned>(socket_->lane())}, round_trip,
-                               node_.now(), origin_.may_only_be_longer(channel_.lane, round_trip));
-  node_.heed_queue();
-  if (node_.in_throng_) {
-    node_.seeker().handle_connected(channel_, port(socket_->lane()), round_trip, node_.now());
-  } else {
-    node_.attempt([&] { origin_.handle_connected(channel_, node_.now()); });
-  }
+  node_.attempt([&] { origin_.handle_connected(channel_, node_.now(), round_trip); });
   node_.follow_up();
 }
 

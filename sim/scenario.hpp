@@ -147,10 +147,10 @@ struct Scenario {
   unsigned release_odds = 0;
   unsigned tag_odds = 0;
   unsigned mistake_odds = 0;
-  unsigned call_odds = 0;  ///< For each handoff: it ends in a call or a notification.
-  bool holds = false;      ///< Admission holds endpoints at random. No seed draws this.
-  bool sparing = false;    ///< Endpoints search as behind a full queue. Nor this.
-  bool soft = false;       ///< Every endpoint has soft refusals.
+  unsigned call_odds = 0;       ///< For each handoff: it ends in a call or a notification.
+  bool holds = false;           ///< Admission holds endpoints at random. No seed draws this.
+  bool bars_datagrams = false;  ///< A firewall does. Nor this.
+  bool soft = false;            ///< Every endpoint has soft refusals.
 
   // Threads, at each point where one can lose its core.
   unsigned short_delay_odds = 0;

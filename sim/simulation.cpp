@@ -154,7 +154,7 @@ class Simulation {
     const Duration longest_standstill =
         kLongestStandstill + scenario.time_to_send_a_table() +
         (scenario.weather == Weather::creep ? time_to_retransmit(scenario) : 0ns) +
-        (scenario.sparing ? 1500ms : 0ms) +  // Between the dials of such a search.
+        (scenario.bars_datagrams ? 1500ms : 0ms) +  // Between the dials that nothing earns.
         scenario.round_trips(scenario.is_a_throng() ? 4 : 0);
     while (!finished() && world_.now() < limit) {
       const Instant moved_at =
@@ -283,7 +283,7 @@ Outcome simulate(std::uint64_t seed, const Choices& choices) {
   Scenario scenario = choices.nodes == 0 ? Scenario::draw(weather, random)
                                          : Scenario::port_failure(choices.nodes, random);
   scenario.holds = choices.holds;
-  scenario.sparing = choices.sparing;
+  scenario.bars_datagrams = choices.bars_datagrams;
   if (choices.credits) {
     scenario.credits = {.piece_bytes = scenario.tuning.piece_bytes,
                         .long_train_bytes = protocol::CreditTuning().long_train_bytes / kScale};

@@ -17,9 +17,9 @@ struct Choices {
   std::optional<Weather> weather;
   std::size_t nodes = 0;  ///< If there are any, the run is that of Scenario::port_failure().
   bool trace = false;
-  bool credits = false;  ///< In a weather with links, receivers give them as a node does.
-  bool holds = false;    ///< As in Scenario.
-  bool sparing = false;  ///< Likewise.
+  bool credits = false;         ///< In a weather with links, receivers give them as a node does.
+  bool holds = false;           ///< As in Scenario.
+  bool bars_datagrams = false;  ///< Likewise.
 };
 
 struct Outcome {

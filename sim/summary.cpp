@@ -15,7 +15,7 @@ constexpr std::uint64_t kNeedlessRetransmissionPercent = 1;
 constexpr std::uint64_t kCongestedSeedsForStatistics = 1000;
 constexpr std::uint64_t kUnevenSeedsForStatistics = 30;
 // Congestion is no fault, so these are all that it may cost.
-constexpr std::uint64_t kReissuedBytesPerThousand = 10;
+constexpr std::uint64_t kReissuedBytesPerThousand = 4;
 constexpr std::uint64_t kBlocksPerReplacedLane = 1000;
 /// Of the rate with that lane dead.
 constexpr int kRateWithPoorLanePercent = 90;

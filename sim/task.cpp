@@ -47,7 +47,7 @@ bool Task::take_core() {
   if (core == nullptr || std::exchange(in_line_, false)) return true;
   const Instant turn = std::max(world_.now(), core->free_at);
   core->free_at = turn + world_.scenario.step_cost;
-  in_line_ = turn > world_.now() && !is_urgent();
+  in_line_ = turn > world_.now();
   if (in_line_) world_.clock.schedule(*this, turn);
   return !in_line_;
 }

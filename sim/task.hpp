@@ -93,8 +93,6 @@ class Task : public Actor {
   virtual Routine run() = 0;
   /// What epoll would say.
   [[nodiscard]] virtual bool ready() const { return false; }
-  /// It goes ahead of those that wait for the same core.
-  [[nodiscard]] virtual bool is_urgent() const { return false; }
   void act() final;
   [[nodiscard]] bool take_core();
   [[nodiscard]] Duration draw_delay();

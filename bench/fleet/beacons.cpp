@@ -9,11 +9,22 @@ namespace stile::bench::fleet {
 
 using namespace std::chrono_literals;
 
+namespace {
+
+/// After the last rank's lanes, since a node has the UDP port of each of its own.
+SocketAddress beacon_of(const Job& job, HostId host) {
+  SocketAddress socket = job.hosts[host];
+  socket.port = static_cast<std::uint16_t>(socket.port + job.ranks * replay::kLanes + 1);
+  return socket;
+}
+
+}  // namespace
+
 Beacons::Beacons(const Job& job, const Ledger& ledger)
     : job_(job),
       ledger_(ledger),
       least_silence_(std::max<Time>(5 * job.beacon_interval / 2, 100ms)),
-      socket_(Socket::datagrams(job.hosts[job.host])),
+      socket_(Socket::datagrams(beacon_of(job, job.host))),
       heard_(job.host_count()),
       thread_([this](const std::stop_token& stop) { run(stop); }) {}
 
@@ -31,7 +42,7 @@ void Beacons::run(const std::stop_token& stop) {
         const Heard& last = heard_[host];
         own.sent = ledger_.now();
         own.echo = last.sent > Time() ? last.sent + (own.sent - last.at) : Time();
-        socket_.send_to(job_.hosts[host], std::as_bytes(std::span(&own, 1)));
+        socket_.send_to(beacon_of(job_, host), std::as_bytes(std::span(&own, 1)));
       }
     }
     const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(next - ledger_.now());

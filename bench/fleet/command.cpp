@@ -44,7 +44,7 @@ std::vector<SocketAddress> resolve_hosts(const Flags& flags) {
     const SocketAddress host =
         or_throw(SocketAddress::resolve(has_port ? name : fmt::format("{}:{}", name, flags.port)));
     require(host.is_ipv4(), fmt::format("host {} has no IPv4 address", name));
-    require(host.port > 0 && host.port + flags.ranks * replay::kLanes <= UINT16_MAX,
+    require(host.port > 0 && host.port + flags.ranks * replay::kLanes < UINT16_MAX,
             fmt::format("host {} needs a first port with four for each rank above it", name));
     require(std::ranges::count(hosts, host) == 0, fmt::format("host {} is named twice", name));
     hosts.push_back(host);
@@ -113,7 +113,7 @@ void add_flags(CLI::App& command, Flags& flags) {
   hosts->needs(add("--record", flags.record_file, "Write what `judge` needs here, every second")
                    ->type_name("FILE")
                    ->needs(hosts));
-  add("--port", flags.port, "A host uses this, and the next four for each rank")
+  add("--port", flags.port, "A host uses this, the next four for each rank, and one more")
       ->capture_default_str()
       ->needs(hosts);
   add("--start-at", flags.start_at, "In seconds since 1970 (default: when all hosts are ready)")

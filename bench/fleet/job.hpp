@@ -79,7 +79,7 @@ struct Job {
   [[nodiscard]] NodeId first_node() const { return host * ranks; }
   [[nodiscard]] bool is_here(NodeId node) const { return node / ranks == host; }
 
-  /// A host's first port is for its directory and its beacons. Its ranks' lanes have the next ones.
+  /// A host's first port is for its directory. Its ranks' lanes have the next ones.
   [[nodiscard]] SocketAddress lane_of(NodeId node, unsigned lane) const {
     SocketAddress socket = hosts[node / ranks];
     socket.port += static_cast<std::uint16_t>(1 + node % ranks * replay::kLanes + lane);

@@ -59,6 +59,10 @@ class Hub {
   }
 
   void prepare() {
+    // Nothing is acknowledged during a stall, so the window has to be open before it.
+    for (NodeId id = 0; id < trial_.peers; ++id) outbox_.prepare(id, trial_.burst);
+    hand_off_burst();
+    outbox_.drain();
     outbox_.warm_up();
     for (NodeId id = 0; id < trial_.peers; ++id) outbox_.prepare(id, trial_.burst);
     outbox_.drain();
@@ -95,12 +99,16 @@ class Hub {
   }
 
  private:
-  std::array<std::uint64_t, kLanes> strand_burst(FaultDirection stalled) {
-    or_throw(node_.inject({.action = FaultAction::stall, .direction = stalled}));
+  void hand_off_burst() {
     for (NodeId id = 0; id < trial_.peers; ++id) {
       const auto now = Clock::now();
       for (std::uint64_t count = 0; count < trial_.burst; ++count) outbox_.hand_off(id, now);
     }
+  }
+
+  std::array<std::uint64_t, kLanes> strand_burst(FaultDirection stalled) {
+    or_throw(node_.inject({.action = FaultAction::stall, .direction = stalled}));
+    hand_off_burst();
     // An endpoint that fails has nothing queued, so this ends.
     for (;; std::this_thread::sleep_for(50us)) {
       if (const auto found = unacknowledged(node_); found.still_queued == 0) return found.by_lane;

@@ -1,10 +1,10 @@
-# One burst of gets jams a half-loaded link for good
+# One burst of gets jammed a half-loaded link for good
 
-**Status:** open.
+**Status:** fixed, though at 20 kB a second for each endpoint much of the link is still wasted.
 
 **Found by** an independent model that tested overload.
 
-**How it shows.** Sixteen ranks get blocks of 1 MiB from another machine's sixteen, each on a new endpoint, at half of a link of 100 Mbit/s with a queue of 50 ms. Once, each asks for eight more. That backlog should be gone in 25 s, and there is no fault.
+**How it showed.** Sixteen ranks get blocks of 1 MiB from another machine's sixteen, each on a new endpoint, at half of a link of 100 Mbit/s with a queue of 50 ms. Once, each asks for eight more. That backlog should be gone in 25 s, and there is no fault.
 On ea3e00eb the link stayed full, and finished blocks made up 3% of it. After 55 s, 443 blocks waited and a few had failed with `peer_failed`. The ranks asked again for 20 times what the link can carry, and dialled 1,100 times a second. That was so in 2 of 2 runs, and in neither of 2 controls. d1fd20d7 has it too. In single runs:
 
 - With no burst, a steady 1.2 times the link got a quarter of it through, and three times got nothing through.
@@ -14,9 +14,9 @@ On ea3e00eb the link stayed full, and finished blocks made up 3% of it. After 55
 
 On dc566761 finished blocks made up 4% of the link, 420 of 477 still waited, and 6 had failed.
 
-**Cause.** The counters show the repeats, and the rest is by reading. No lane is waited for longer than 300 ms (src/protocol/multipath/loss_detector.cpp), and here a piece takes seconds. So its gets are asked for again on another lane, which shares the link, while the target still sends the old replies.
-Hedges have no budget, and nothing paces gets as an incast does puts. Admission hardly acts, since a train's only sample is a finished lap (src/protocol/admission/turn.cpp).
+**Cause.** With no hedges, 99% of the link was useful. No lane is waited for longer than 300 ms (src/protocol/multipath/loss_detector.cpp), and here a piece takes seconds. So its gets are asked for again on another lane, which shares the link, while the target still sends the old replies.
+Hedges had no budget, and nothing paces gets as an incast does puts. Admission hardly acts, since a train's only sample is a finished lap (src/protocol/admission/turn.cpp).
 
-**What would cure it.** No hedge or replacement while TCP still brings a connection's replies and no sibling has shown itself faster. A budget for hedges, such as a share of the bytes that have settled. A train that stands still while bytes arrive could count as a late answer. None has been tried.
+**Fix.** Hedges, replaced connections and lost ones draw on [one budget for the node](../a-budget-for-repeats.md), which binds while work crawls. That page has the options, the cost and what is left.
 
-**Test.** tests/known/burst-of-gets-jams-a-link-for-good, which is expected to fail.
+**Test.** tests/scenes/half-loaded-link-survives-a-burst-of-gets, and `ABudgetForRepeats.*` and `ASpentBudget.*` in tests/protocol.

@@ -11,4 +11,4 @@
 **Fix.** Once a sibling has met a successor on every lane, anybody's answers count until the endpoint has met it too. None of 16 runs then had `peer_failed`, against 6 of 16.
 If a lane is silent, no sibling meets it on all, and such a crowd can still get `peer_failed`.
 
-**Test.** `APeerThatRestartsTimed.IsNotCalledFailedByAnEndpointThatIsSlowToMeetIt` in tests/node.
+**Test.** `ARestartWithoutDescriptorsRateTimed.IsNotCalledFailedByAnEndpointThatIsSlowToMeetIt` in tests/node.

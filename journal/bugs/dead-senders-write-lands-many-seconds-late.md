@@ -37,4 +37,7 @@ No seed of 20,000 in the simulator's usual weathers fails by it. In `creep`, wor
 The first windows fill that queue before anything is known of the link. **So the test is weaker than it was.** It keeps its seeds and every bound, but counts the second row apart, with a bound of 260.
 An independent model checked that change. Only about 260 seeds have such a queue, so that bound checks almost nothing, and the rise in the first row is not explained. It could not refute the rest, but noted that a smaller first window is untried.
 
+**That was the cure** for a sender's own queue ([the first window](../a-budget-for-repeats.md#the-first-window)). No seed of the 1,200 stands still now, and the test has its former bound. In a prototype of it, one run each, 1 MiB crossed 300 kbit/s in 33 and 34 s behind those two queues,
+and 256 KiB crossed 100 kbit/s in 25 s. `AFirstWindow.*` in tests/protocol tests it. A queue that other traffic keeps at over 1.67 s still stops writes.
+
 **Test.** `Lease.IsNoLongerThanItsTermHoweverLongWorkHasBeenOnItsWay` in tests/protocol. The simulator's checker no longer excuses a longer wait after a renewal. `Lease.KnownIssueNoWriteCrosses…` shows the cost, on the lease alone.

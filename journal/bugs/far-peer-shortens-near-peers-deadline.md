@@ -1,6 +1,6 @@
 # A node that also dialled a far peer failed a near one that was back in time
 
-**Status:** fixed in part: three far machines can still slow a failover to a near one.
+**Status:** fixed.
 
 **Found by** an independent model that tested the protocol. It came with [one dial schedule](../one-dial-schedule.md).
 
@@ -17,3 +17,5 @@ Two ways to win that back changed nothing: to leave out every other dial that co
 A first contact has no earlier round trip to compare with, so distance and a queue look alike.
 
 **Test.** `AGaugeThatWasPrompt.*` in tests/protocol/schedule_test.cpp. Its `KnownIssue` case shows what is left.
+
+**With the watch.** The gauge is gone, and its tests with it. A queue is now known for each machine, and says nothing of another. `AFirstContactOnADeadLane.*` in tests/protocol/search_test.cpp has the failover.

@@ -13,3 +13,5 @@ Until then it cannot be told from a lane that passes only handshakes. So on a lo
 A cure would be a handshake that carries the first work, which is a new wire version.
 
 **Test.** `LongLane.KnownIssueOnALongerOneTheyPutItOffByMoreThanIsPromised` in tests/protocol/recovery_test.cpp, which also holds it to four round trips. So does the simulator's deadline checker.
+
+**With the watch.** This is what is left where no datagram passes. Where they do, such a path answers them, and counts as one that passes only probes.

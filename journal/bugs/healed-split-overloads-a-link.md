@@ -1,6 +1,6 @@
 # When a long split heals, its backlog can overload a link
 
-**Status:** fixed in part: [admission](../admission-windows.md) drains the backlog at 80% of a link. On a nearly full link, some endpoints that met the split still fail in it.
+**Status:** fixed. [Admission](../admission-windows.md) drains the backlog, and [the watch](../the-new-search.md) keeps its peers from failing.
 
 **Found by** [a fleet on 64 machines](../a-fleet-of-4096.md#on-separate-machines), where 394 trains failed that had met less than two seconds of a split.
 
@@ -9,6 +9,6 @@ If it grows past about 300 ms, new endpoints cannot tell it from another outage.
 
 **Fix, and what was tried.** See [when a split heals](../when-a-split-heals.md).
 
-**What is left.** A node holds nothing until answers are late, which is only after the heal. First contacts get [up to a second more](../what-a-full-queue-is.md) to pass the first queue. That is enough at 40% of a link, but not at 90%, nor for one whose node has yet to see the queue.
+**What is left.** Work that has less time left at the heal than the backlog's queue takes can still fail: one endpoint of 100, at 90% of a link.
 
-**Test.** `ASplitThatHeals.*` in tests/protocol/bottleneck_test.cpp. Its `KnownIssue` case shows what is left.
+**Test.** `ASplitThatHeals.*` in tests/protocol/bottleneck_test.cpp.

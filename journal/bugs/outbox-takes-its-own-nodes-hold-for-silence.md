@@ -1,6 +1,6 @@
 # An outbox that had once failed took its own node's hold for the peer's silence
 
-**Status:** fixed in part. The scene no longer shows it, but [a later check](../checking-release-0.4.md#the-last-pass) had three such failures, which were not traced.
+**Status:** fixed, as far as is known. [A later check](../checking-release-0.4.md#the-last-pass) had three such failures after the first fix, which were not traced, and it has not been repeated.
 
 **Found by** an independent model that tested the core under load and faults.
 
@@ -11,6 +11,6 @@ On ea3e00eb that was so for all 20 blocks of 5 runs, and in neither of 2 control
 
 **Fix.** Since a6a8c082, `Recovery::count` counts the time for which a reset is held only if that reset then fails. On dc566761 the blocks waited 11 s behind 300 held endpoints, and succeeded.
 
-**What would cure the rest.** That is not known. By reading, a reset that is held for long and then fails still has the whole hold counted against its peer.
+A reset that was slow, and not held, still counted. Now time counts only while the peer's watch has no sign of it, held or not. A reset that waits for long and then fails still has all that time counted, but by then the peer has been silent for two seconds.
 
-**Test.** `AScriptedOutbox.CountsTheTimeForWhichItsResetIsHeldOnlyIfThatThenFails` in tests/inbox. The scene is tests/known/outbox-takes-its-own-nodes-hold-for-silence, which fails on ea3e00eb. No test shows what is left.
+**Test.** `AScriptedOutbox.CountsTheTimeForWhichItsResetWaitsForALivingPeerOnlyIfThatThenFails` and `CountsWhatTheWatchCallsSilenceThoughItsResetIsHeld` in tests/inbox. The scene is tests/known/outbox-takes-its-own-nodes-hold-for-silence, which fails on ea3e00eb. Its node no longer holds anything, so it is not judged.

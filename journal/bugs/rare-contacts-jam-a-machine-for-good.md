@@ -1,10 +1,10 @@
 # A machine at half of its capacity jams for good after one short outage, if each sender meets it rarely
 
-**Status:** open.
+**Status:** fixed.
 
 **Found by** an independent model that tested overload.
 
-**How it shows.** One machine has 16 ranks behind a link of 2,000 packets a second, with a queue of 100 ms. 512 nodes each hand it 4 KiB on a new endpoint every four seconds, which fills half of the link. It is cut off once, for 1.5 s, and does not recover while the load lasts. On ea3e00eb:
+**How it showed.** One machine has 16 ranks behind a link of 2,000 packets a second, with a queue of 100 ms. 512 nodes each hand it 4 KiB on a new endpoint every four seconds, which fills half of the link. It is cut off once, for 1.5 s, and does not recover while the load lasts. On ea3e00eb:
 
 | | Dials a train | Goodput, of 125 a second | Link | Trains that fail |
 |---|---|---|---|---|
@@ -22,6 +22,6 @@ On dc566761, 1,045 of the last 1,505 trains failed.
 **Cause.** A first contact whose answer is a few milliseconds late dials every lane, and then replacements every 150 ms (src/protocol/dialer/dialer.cpp). So a queue multiplies the load by 3 to 25.
 The defences need evidence that such a node never gets. A sparing search takes three late connects within 4 s, and eight late peers (src/protocol/admission/silence.cpp). A node here has one contact in 4 s, and most of those fail and give no sample.
 
-**What would cure it.** A search for a peer that has not answered could be cheap by default: one more lane after a few round trips, and then the sparing schedule. A failed or very late contact could mark its machine for 30 s, with no other witness. A target that sees many abandoned dials could say so in its welcome. None has been tried.
+**Fix.** [The new search](../the-new-search.md) asks by datagram, and delay earns no dial. In the same scene none of the last 1,486 trains failed.
 
-**Test.** tests/known/rare-contacts-jam-a-machine-for-good, which is expected to fail. It needs its four cores, and is not judged if they are too busy.
+**Test.** tests/scenes/rare-contacts-survive-an-outage. It needs its four cores, and is not judged if they are too busy.

@@ -1,6 +1,6 @@
 # A node that was short of descriptors never reached a peer that was over 125 ms away
 
-**Status:** fixed in part: a long lane that has never been used may still miss its turn. It came with [the budget of descriptors](stuck-endpoints-take-all-descriptors.md).
+**Status:** fixed where datagrams pass.
 
 **Found by** independent testing of that budget.
 
@@ -18,3 +18,5 @@ The simulator then showed that a connection was given up after 200 ms without an
 
 **Test.** `LongLane.IsReachedWithOneDescriptor`, `AFallbackIsReachedWithOneDescriptorBesideAShortFabric`, `AFirstContactWithOneDescriptorReachesAFarPeer` and `AndAFarFallbackThatHasNeverBeenUsed` in tests/protocol/recovery_test.cpp, which fail without the fix.
 `ReturningLane.KnownIssueWithOneConnectionALongFallbackThatIsNewMissesItsTurn` shows what is left.
+
+**With the watch.** A lane that has answered a datagram earns a long turn. `ReturningLane.WithOneConnectionALongFallbackThatIsNewIsFound` requires it.

@@ -1,6 +1,6 @@
 # With 511 endpoints and 1,024 descriptors, an outage of 1.4 s fails most of them if one lane comes back first
 
-**Status:** fixed in part: an endpoint that is alone with its peer needs time to try each lane.
+**Status:** fixed where datagrams pass.
 
 **Found by** independent testing of the fixes to deadlines and descriptors.
 
@@ -22,3 +22,5 @@ No schedule can do without that round. It would take a question that needs no de
 
 **Test.** `OutageTimed.IsOutlivedByEndpointsThatHaveOneDescriptorEach` in tests/ports/outage_test.cpp, and `ReturningLane.IsFoundWithOneConnectionIfThereIsTimeToTryEachLane` and `WideFabric.*` in tests/protocol/recovery_test.cpp,
 which fail without the fix. The simulator's `rationed` and `eclipse` weathers have rations. `ReturningLane.KnownIssueWithOneConnectionItNeedsMoreThanTwoRoundTrips` shows what is left.
+
+**With the watch.** That datagram now exists, and asks every lane at once. `ReturningLane.WithOneConnectionItNeedsOnlyTwoRoundTrips` requires what the known issue's test showed to be missing. Without datagrams, each lane is tried before the peer fails (`WideFabric.HasEveryLaneTriedWithOneDescriptor`), but one that returns after its try is missed.

@@ -11,3 +11,5 @@
 **Fix.** None. A dial that is dropped for good looks like one that a full link or backlog has dropped, and to fail those is worse.
 
 **Test.** `ASeeker.KnownIssueIfItAloneNeverGetsThroughItFailsOnlyAfterThirtySeconds` in tests/protocol/seeker_test.cpp.
+
+**With the watch.** It is unchanged. The test is now `AnEndpointWithSiblings.KnownIssueIfItAloneNeverGetsThrough...` in tests/protocol/siblings_test.cpp.

@@ -19,7 +19,7 @@ After one lost packet the target has nothing to read until the copy has been thr
 
 The real transfer above then took 19.4 s, and succeeded (one run each).
 
-Not built: a first window so small that the queue stays short. The handshake does not show a link's rate, so every cold handoff would pay round trips for it. Nor adding the round trip to the two seconds, which would report a dead host late.
+[Built later](../a-budget-for-repeats.md#the-first-window), but not then: a first window so small that the queue stays short. The handshake does not show a link's rate, so every cold handoff would pay round trips for it. Nor adding the round trip to the two seconds, which would report a dead host late.
 
 **Cost.** Behind such a queue, a process that is stopped is reported only once its kernel has taken what was sent: after 8.7 s in that scene, where it was 1.9. At 10 Mbit/s, with a queue of 120 ms, nothing changed.
 

@@ -58,6 +58,7 @@ def simulate(program, bug, first, count):
     command = [program, "--threads=2", f"--first={first}", f"--seeds={count}"]
     command += [f"--weather={bug['weather']}"] if "weather" in bug else []
     command += ["--holds"] if bug.get("holds") else []
+    command += ["--no-datagrams"] if bug.get("no_datagrams") else []
     return subprocess.run(command, capture_output=True, text=True, check=False)
 
 

@@ -129,9 +129,12 @@ void Feeder::reset_for_abandoned(Instant now) noexcept {
   for (const Issued& each : issued_) cut_weight_ += is_unwanted(each) ? 0 : each.batch.weight;
   cut_weight_ = std::min(cut_weight_, kBatchWeight);  // A whole window could take minutes.
   // The reset has two seconds of its own, but the other transfers' have begun.
-  const Duration silence = std::min<Duration>(report.silence, TransferOptions::kLeastDeadline);
-  if (silence > Recovery::kLongestTick)
+  const Duration silence =
+      std::min<Duration>(report.silence.value_or(Duration()), TransferOptions::kLeastDeadline);
+  if (silence > Recovery::kLongestTick) {
     outage_at_ = now + TransferOptions::kLeastDeadline - silence;
+    cut_at_ = report.made_at;
+  }
   issue_reset();
 }
 

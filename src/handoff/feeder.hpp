@@ -205,6 +205,7 @@ class Feeder {
   Recovery::Failure last_failure_;  // The latest.
   JobsByExpiry by_expiry_;          // All of them, during an outage.
   Instant outage_at_ = kNever;      // If a reset that cut a silence short has no answer by then.
+  Instant cut_at_{};                // When it did.
   bool has_been_silent_ = false;    // Since the last progress.
   // After a stall, only a batch as large as this is progress. Small ones may pass all the while.
   std::uint64_t stalled_bytes_ = 0;

@@ -134,8 +134,11 @@ void Feeder::handle_timeout(Instant now) noexcept {
   if (now >= outage_at_) {
     // Otherwise the reset's own failure will tell.
     const bool was_listening = now - std::exchange(outage_at_, kNever) <= Recovery::kLongestTick;
+    const node::FailureReport report = node::FailureReport::of(endpoint_);
+    const bool has_had_a_sign =
+        report.silence && report.made_at - *report.silence > cut_at_ + Recovery::kLongestTick;
     if (was_listening && state_ == State::resetting && issued_.size() == 1 &&
-        !recovery_.is_in_outage() && !node::FailureReport::of(endpoint_).is_held) {
+        !recovery_.is_in_outage() && !has_had_a_sign) {
       last_failure_ = {.code = Errc::peer_failed, .silence = TransferOptions::kLeastDeadline};
       failure_ = explain(Errc::peer_failed);
       begin_outage(now);

@@ -16,7 +16,8 @@ constexpr unsigned kMostAttempts = 16;
 
 Recovery::Failure Recovery::assess(Errc code, const node::FailureReport& report) noexcept {
   Failure failure{.code = code};
-  owed_ += std::exchange(held_, {});
+  owed_ += std::exchange(excused_, {});
+  silent_ = {};
   if (std::exchange(advances_, report.advances) != report.advances && attempts_ < kMostAttempts) {
     ++attempts_;
     failure.has_moved = true;
@@ -40,7 +41,7 @@ Recovery::Failure Recovery::assess(Errc code, const node::FailureReport& report)
 
 void Recovery::begin_outage(Instant now) noexcept {
   counted_to_ = now;
-  counted_ = held_ = owed_ = {};
+  counted_ = silent_ = excused_ = owed_ = {};
 }
 
 Duration Recovery::tick(Instant now) const {
@@ -48,12 +49,17 @@ Duration Recovery::tick(Instant now) const {
 }
 
 Duration Recovery::uncounted(Instant now) const {
-  return held_ + owed_ + tick(now);
+  return excused_ + owed_ + tick(now);
 }
 
 Duration Recovery::count(Instant now, const node::FailureReport& report) noexcept {
-  Duration more = std::exchange(owed_, {});
-  (report.is_held ? held_ : more) += tick(now);
+  // Until the peer is asked again, the last verdict stands. A living one's short silences do not
+  // add up: only the longest counts.
+  const Duration silent =
+      report.silence ? std::clamp<Duration>(*report.silence - silent_, {}, tick(now)) : tick(now);
+  if (report.silence) silent_ += silent;
+  excused_ += tick(now) - silent;
+  const Duration more = silent + std::exchange(owed_, {});
   counted_to_ = now;
   counted_ += more;
   return more;

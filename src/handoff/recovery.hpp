@@ -44,8 +44,8 @@ class Recovery {
   void end_outage() noexcept { counted_to_.reset(); }
 
   // During an outage.
-  /// Gives the silence since the last call. While its own node holds the reset back, the peer has
-  /// not been asked, so that time counts only if the reset then fails.
+  /// Gives the silence since the last call, which is for the peer's watch to tell. Other time, as
+  /// when a living peer is slow or its own node holds the reset back, counts only if that fails.
   Duration count(Instant now, const node::FailureReport& report) noexcept;
   /// The silence since the outage began, as of the last count.
   [[nodiscard]] Duration counted() const { return counted_; }
@@ -58,8 +58,9 @@ class Recovery {
 
   std::optional<Instant> counted_to_;
   Duration counted_{};
-  Duration held_{};                       // Since the last failure,
-  Duration owed_{};                       // and before it, but not yet counted.
+  Duration silent_{};                     // Since the last failure: what has been counted,
+  Duration excused_{};                    // and what has not.
+  Duration owed_{};                       // From before it, and yet to be counted.
   std::uint64_t started_afresh_for_ = 0;  // A process.
   std::uint32_t advances_ = 0;            // As in the last FailureReport.
   unsigned attempts_ = 0;                 // That have moved payload, since forget_attempts().

@@ -50,4 +50,15 @@ FaultTable::Effects FaultTable::effects(const Path& path, std::uint64_t seen, In
   return effects;
 }
 
+bool FaultTable::loses(const Path& path, FaultDirection direction, Instant now) const {
+  if (version() == 0) return false;
+  const std::lock_guard lock(mutex_);
+  return std::ranges::any_of(entries_, [&](const Entry& entry) {
+    const Fault& fault = entry.fault;
+    return now < entry.until && matches(fault, path) &&
+           (fault.action == FaultAction::kill || fault.direction == FaultDirection::both ||
+            fault.direction == direction);
+  });
+}
+
 }  // namespace stile::lanes

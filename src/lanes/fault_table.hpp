@@ -43,6 +43,8 @@ class FaultTable {
 
   /// For a connection that last looked at version `seen`.
   [[nodiscard]] Effects effects(const Path& path, std::uint64_t seen, Instant now) const;
+  /// Whether a datagram that goes that way is lost. It takes no memory.
+  [[nodiscard]] bool loses(const Path& path, FaultDirection direction, Instant now) const;
 
  private:
   struct Entry {

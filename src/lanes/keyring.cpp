@@ -39,6 +39,11 @@ Keyring::Entries Keyring::entries() const {
   return entries_;
 }
 
+void Keyring::copy_to(Entries& entries) const {
+  const std::lock_guard lock(mutex_);
+  entries.assign(entries_.begin(), entries_.end());
+}
+
 bool Keyring::has_withdrawn(KeyNumber number) const {
   return number != KeyNumber::none &&
          std::find(numbers_.begin(), numbers_.end(), number) == numbers_.end();

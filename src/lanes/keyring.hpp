@@ -28,6 +28,8 @@ class Keyring {
 
   /// The first is the one to dial with.
   [[nodiscard]] Entries entries() const;
+  /// It takes no memory if there is room for kMaxClusterKeys.
+  void copy_to(Entries& entries) const;
   /// It takes no lock.
   [[nodiscard]] bool has_withdrawn(KeyNumber number) const;
 

@@ -78,7 +78,6 @@ class ConnectionCap final : public Task {
   [[nodiscard]] protocol::Pressure pressure() const {
     const bool dials_wait = waiting_.load(std::memory_order_relaxed) > 0;
     return {.one_lane = is_crowded(),
-            .is_tight = !has_some_to_spare(),
             .dials_wait = dials_wait,
             .is_full = dials_wait && !has_room_to_dial(false)};
   }

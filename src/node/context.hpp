@@ -20,7 +20,7 @@
 #include "node/movers/movers.hpp"
 #include "node/peers/answer_delays.hpp"
 #include "node/peers/failed_writes.hpp"
-#include "node/peers/herald.hpp"
+#include "node/peers/lookout.hpp"
 #include "node/peers/peers.hpp"
 #include "node/peers/queue_budget.hpp"
 #include "node/peers/spare_dials.hpp"
@@ -33,6 +33,7 @@
 #include "protocol/credits/scheduler.hpp"
 #include "protocol/debts.hpp"
 #include "protocol/incast.hpp"
+#include "protocol/multipath/congestion.hpp"
 #include "protocol/multipath/port_records.hpp"
 #include "protocol/tuning.hpp"
 
@@ -66,13 +67,15 @@ struct Context {
   Movers movers;
   lanes::FaultTable faults;
   LaneNews news;
-  Peers peers;
+  Lookout lookout{*this};
+  Peers peers{&lookout};
   protocol::Debts debts;
   FailedWrites failed_writes{debts};
   protocol::Admission admission;
   SpareDials spare_dials;
   AnswerDelays delays;
   protocol::PortRecords port_records;
+  protocol::Congestion congestion;
   std::atomic<unsigned> trains{0};  ///< Endpoints that have a backlog.
   std::array<protocol::Incast, kMaxLanes> incasts;
   protocol::CreditScheduler credits;
@@ -83,7 +86,6 @@ struct Context {
   std::shared_ptr<ConnectionCap> cap;
   std::shared_ptr<QueueBudget> queues = std::make_shared<QueueBudget>();
   std::shared_ptr<Sweeper> sweeper;
-  std::shared_ptr<Herald> herald = std::make_shared<Herald>(roster);
 };
 
 }  // namespace stile::node

@@ -197,6 +197,7 @@ Result<std::unique_ptr<NodeCore>> NodeCore::start(Config config, Directory::Star
   scheduler.adopt(context.queues);
   context.staging = std::make_shared<StagingArea>();
   scheduler.adopt(context.staging);
+  if (auto started = context.lookout.start(); !started) return tl::unexpected(started.error());
   auto keeper = PortKeeper::start(context, *core->directory, config);
   if (!keeper) return tl::unexpected(keeper.error());
   core->keeper_ = std::move(*keeper);
@@ -206,7 +207,6 @@ Result<std::unique_ptr<NodeCore>> NodeCore::start(Config config, Directory::Star
     return tl::unexpected(started.error());
   context.sweeper = std::make_shared<Sweeper>(context.roster);
   scheduler.adopt(context.sweeper);
-  scheduler.adopt(context.herald);
   scheduler.adopt(core->farewells_);
   if (auto started = start_threads(context, config); !started)
     return tl::unexpected(started.error());
@@ -230,6 +230,7 @@ NodeCore::~NodeCore() {
   context->regions->recalls().stop_waking();
   context->rdma.stop_waking();
   context->scheduler.stop();
+  context->lookout.stop();
   context->rdma.clear();
   context->devices.stop();
   context->notifications->close();

@@ -21,13 +21,13 @@ class FenceTimer {
   static constexpr std::uint64_t kLargestGroup = 32;
 
   void note(Sequence barrier) {
-    open_.barrier = barrier;
-    if (++open_.fences == kLargestGroup) groups_.push(std::exchange(open_, {}));
+    open_barrier_ = barrier;
+    if (++open_fences_ == kLargestGroup) close_group();
   }
 
   /// Starts the clock for what has been noted since the last call.
   void start(Instant now) {
-    if (open_.fences > 0) groups_.push(std::exchange(open_, {}));
+    if (open_fences_ > 0) close_group();
     for (; started_ < groups_.tail(); ++started_) groups_[started_].since = now;
   }
 
@@ -41,7 +41,7 @@ class FenceTimer {
 
   /// These fences have failed, which is not a wait that ended.
   void abandon() {
-    open_ = {};
+    open_fences_ = 0;
     groups_.clear();
     started_ = groups_.tail();
   }
@@ -56,7 +56,10 @@ class FenceTimer {
     Instant since{};
   };
 
-  Group open_;
+  void close_group() { groups_.push({open_barrier_, std::exchange(open_fences_, 0)}); }
+
+  Sequence open_barrier_{};
+  std::uint64_t open_fences_ = 0;
   Ring<Group> groups_;
   std::uint64_t started_ = 0;
   WaitHistogram waits_;

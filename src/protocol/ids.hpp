@@ -34,6 +34,9 @@ enum class EndpointId : std::uint64_t {};
 enum class Incarnation : std::uint64_t { unknown = 0 };
 enum class SessionId : std::uint64_t { unknown = 0 };
 
+/// Tells peers apart, or their cards. Two that are equal by chance only share their turns.
+enum class PeerKey : std::uint64_t {};
+
 template <typename Id>
 constexpr std::underlying_type_t<Id> raw(Id id) {
   return static_cast<std::underlying_type_t<Id>>(id);

@@ -16,6 +16,7 @@ Origin::Origin(EndpointId id, const std::vector<bool>& fallbacks, const Tuning& 
     : OriginState(id, fallbacks, tuning, debts) {}
 
 void Origin::issue(const Request& request) {
+  watched_.prepare();
   // The target may forget an endpoint that has no connection. With everything
   // settled there is nothing for it to remember, so do not ask it to.
   if (!queue_.waiting() && !failure_ && !paths_.any_up()) {
@@ -45,11 +46,12 @@ void Origin::reset(OptionalTag tag) {
   incarnation_ = owner_ = named_ = Incarnation::unknown;
   first_call_ = Sequence::none;
   has_work_ = successor_answered_ = false;
+  watched_.prepare();
   make_room_for_completion(tag.has_value());
   queue_.reset(tag);
   completions_owed_ += tag ? 1 : 0;
   begin_era();
-  dialer_.search();
+  dialer_.narrow();
 }
 
 void Origin::make_room_for_completion(bool tagged) {
@@ -71,15 +73,6 @@ void Origin::close() {
 // closes, so none of it is looked at again.
 void Origin::abandon() noexcept {
   if (!failure_) fail({.code = Errc::origin_failed}, Errc::origin_failed);
-  retire();
-}
-
-void Origin::give_up(bool (*has_unread_bytes)(const OriginChannel&)) {
-  const auto has_answer = [&](const auto& each) {
-    return each->is_up() && has_unread_bytes != nullptr && has_unread_bytes(*each);
-  };
-  if (failure_ || !queue_.waiting() || std::ranges::any_of(paths_.channels(), has_answer)) return;
-  fail_unanswered();
   retire();
 }
 
@@ -142,6 +135,8 @@ void Origin::fail(const Failure& failure, Errc rest) {
   recall_lent_puts();
   queue_.fail(failure.code, rest);
   hang_up_all();
+  watched_.leave();
+  was_set_aside_ = false;
   deadline_ = kNever;
 }
 
@@ -156,7 +151,7 @@ void Origin::handle_issued(Instant now) {
       doubt_session(now);
     dialer_.target_lag().handle_pause(now - clock_.since());
     progress_at_ = now;
-    clock_.restart(now);
+    std::exchange(was_set_aside_, false) ? clock_.resume(now) : clock_.restart(now);
     pace_ = Rate(0);
     detector_.handle_progress();
     probation().handle_work(now);
@@ -167,6 +162,9 @@ void Origin::handle_issued(Instant now) {
   } else if (queue_.waiting() && widens) {
     tend_lanes(now);
   }
+  if (is_set_aside() && deadline_ == kNever && !std::exchange(was_set_aside_, true))
+    clock_.restart(now);
+  if (watched_.has_joined() || is_set_aside()) follow_watch(now);
   if (meters_) follow_credits(now);
   follow_backlog(now);
   follow_up();
@@ -175,14 +173,13 @@ void Origin::handle_issued(Instant now) {
 void Origin::handle_lanes(const std::vector<bool>& fallbacks, Instant now) {
   STILE_CHECK(!fallbacks.empty() && fallbacks.size() <= kMaxLanes);
   dialer_.reshape(fallbacks, now);
+  if (watched_.has_joined()) follow_watch(now);
   streams_.close_those_of_gone_lanes();
   if (queue_.waiting()) tend_lanes(now);
   follow_up();
 }
 
 void Origin::handle_closed(OriginChannel& channel, Instant now) {
-  // A question that goes down with it has been asked, so the next dial is not the first.
-  if (channel.is_up() && is_waiting()) excuse_delay_in_asking(now);
   const std::unique_ptr<OriginChannel> forgotten = paths_.forget(channel);
   try {
     if (channel.references) forget_references(*channel.references, now);
@@ -201,8 +198,7 @@ void Origin::handle_closed(OriginChannel& channel, Instant now) {
   follow_up();
 }
 
-void Origin::handle_timeout(Instant now, Duration worked,
-                            bool (*has_unread_bytes)(const OriginChannel&)) {
+void Origin::handle_timeout(Instant now, Duration worked, HasUnreadBytes has_unread_bytes) {
   if (now >= queue_.held_until()) {
     queue_.release_resets(now);
     follow_up();
@@ -210,49 +206,62 @@ void Origin::handle_timeout(Instant now, Duration worked,
   if (now < deadline_) return;
   const Duration late = now - deadline_;
   const Duration away = late - std::min(late, worked);
-  usually_away_ += (std::min(away, kLapse) - usually_away_) / 8;
-  // A node that is starved only now and then does not put the deadline off.
-  const bool starved = std::min<Duration>(away, usually_away_) > kSlowestTick;
-  const bool was_away = away > kLapse || starved;
-  const Duration held_up = take_time_in_a_buffer(was_away ? away : 0ns, now);
-  if (was_away) {
-    // We were not listening, which is not the peer's fault.
-    STILE_RARE("origin: was itself paused");
-    const Duration excused = clock_.note_absence(away);
-    clock_.excuse(excused + held_up, now);
-    progress_at_ = std::min(now, progress_at_ + excused);
-  } else if (held_up > 0ns) {
-    clock_.excuse(held_up, now);
-  }
-  excuse_delay_in_asking(now);
-  dialer_.excuse_delay_in_returning(late, now);
-  dialer_.await_last_tries(times(now, late));
+  const Duration stopped = away > kLapse ? away : 0ns;
+  // We were not listening, which is not the peer's fault.
+  STILE_RARE_IF(stopped > 0ns, "origin: was itself paused");
+  if (const Duration excused = stopped + take_time_in_a_buffer(stopped, now); excused > 0ns)
+    clock_.excuse(excused, now);
+  progress_at_ = std::min(now, progress_at_ + stopped);
   // On a busy node the timer, and a replacement's handshake, overtake the task that would read an
   // answer.
-  bool unread = false;
   for (const auto& channel : paths_.channels()) {
     if (has_unread_bytes == nullptr || !channel->is_up()) continue;
     const Instant quiet_since =
         std::min(clock_.since(), std::max(channel->probe.wanted_at(), channel->heard.at()));
     if (now - quiet_since < kLapse || !has_unread_bytes(*channel)) continue;
     handle_activity(*channel, now);
-    unread = true;
   }
-  const bool unanswered =
-      now >= clock_.expires_at() && !unread && !dialer_.has_yet_to_look(late, now);
+  excuse_delay_in_asking(now);
+  follow_watch(now);
+  const bool unanswered = is_silent(now, has_unread_bytes);
   if (unanswered || now - progress_at_ >= kProgressDeadline) {
     STILE_RARE_IF(!unanswered, "origin: answers but no progress");
     fail_unanswered(!unanswered);
   } else {
-    STILE_RARE_IF(now >= clock_.due_at(), "origin: a handshake is waited for");
-    dialer_.observe_timer(late, now);
+    dialer_.observe_timer(late - stopped);
     pace_lanes(now);
-    if (is_paced() ? now - clock_.since() >= kLapse : now - stuck_since() >= probe_timeout())
+    if (is_paced() ? now - clock_.since() >= kLapse : now - asking_since() >= probe_timeout())
       ask_again(now);
     set_deadline(now);
     tend_lanes(now, late);
   }
   follow_up();
+}
+
+// Datagrams may never reach a peer that has answered none. So while all else that was to ask it has
+// waited for our own thread since the silence began, the silence is of our own making.
+void Origin::excuse_delay_in_asking(Instant now) {
+  const Instant since = clock_.since();
+  if (now - since <= kLapse || !is_waiting()) return;
+  bool waits = false;
+  for (const auto& channel : paths_.channels()) {
+    if (channel->is_closed() || channel->dial.is_queued()) continue;
+    const bool has_asked = channel->is_up()
+                               ? channel->owed_since() != kNever || channel->output.is_blocked()
+                               : channel->dial.has_left();
+    if (has_asked) return;
+    // Until it was welcomed it waited for the peer.
+    if (channel->is_up() && channel->heard.at() > std::max(since + kLapse, now - kLapse)) continue;
+    waits |= channel->dial.began_at() <= since &&
+             (!channel->is_up() || channel->invited || channel->probe.is_owed());
+  }
+  if (!waits) return;
+  follow_watch(now);
+  if (!watched_.has_joined() || watched_.look(now).round_trip > 0ns) return;
+  STILE_RARE("origin: is itself slow to ask");
+  // We would have waited so long before a probe in any case.
+  const Duration chosen = std::max(kLapse, paths_.any_up() ? probe_timeout() : 0ns);
+  if (now - since > chosen) clock_.excuse(now - since - chosen, now);
 }
 
 // A driver that waits for a page of the caller's can neither ask nor listen, and its lane may be
@@ -267,18 +276,9 @@ Duration Origin::take_time_in_a_buffer(Duration away, Instant now) {
   return longest;
 }
 
-void Origin::handle_dialling(OriginChannel& channel, Instant now, bool held_back) {
-  const Dial& dial = channel.dial;
-  const bool asks =
-      dial.awaits_thread() || (dial.is_held_back() && !held_back && dial.is_returning());
-  if (asks && queue_.waiting()) excuse_delay_in_asking(now);
-  dialer_.handle_dialling(channel, held_back, asks && queue_.waiting(), now);
-  if (asks && std::ranges::none_of(paths_.lanes(), &Path::works)) clock_.handle_asked();
-  dialer_.drop_if_needless(channel, times(now));
-}
-
 void Origin::handle_claim(OriginChannel& channel, bool granted, Instant now) {
   if (channel.is_closed()) return;
+  excuse_delay_in_asking(now);
   dialer_.handle_claim(channel, granted, now);
   if (is_waiting() && pressure().dials_wait) tend_lanes(now);
 }
@@ -296,24 +296,19 @@ void Origin::ask_again(Instant now) {
 Dialer::Times Origin::times(Instant now, Duration late) const {
   // While streams carry, waits at the target are kept out of the round trips.
   const Duration timeout = std::max(probe_timeout(), streams_.are_starved() ? kFabricGrace : 0ns);
-  return {.now = now, .waiting_since = stuck_since(), .probe_timeout = timeout, .late = late};
+  return {now, stuck_since(), timeout, late, standing()};
 }
 
-// While a lane that works has been asked nothing, or none works and none has been dialled, the
-// silence is of our own making.
-void Origin::excuse_delay_in_asking(Instant now) {
-  if (is_in_grace(now) || !clock_.is_yet_to_ask() || now - clock_.since() <= kLapse) return;
-  const auto is_asked = [](const Path& path) {
-    return path.works() &&
-           (path.current->output.is_blocked() || path.current->owed_since() != kNever);
-  };
-  const auto awaits_thread = [](const auto& each) { return each->dial.awaits_thread(); };
-  const bool is_ours = std::ranges::any_of(paths_.lanes(), &Path::works)
-                           ? std::ranges::none_of(paths_.all(), is_asked)
-                           : std::ranges::any_of(paths_.channels(), awaits_thread);
-  if (!is_ours) return clock_.handle_asked();
-  STILE_RARE("origin: is itself slow to ask");
-  clock_.excuse_delay_in_asking(probe_timeout(), now);
+// Work that has waited for a handshake has not been asked about for long, and a probe would only
+// follow it into the same queue.
+Instant Origin::asking_since() const {
+  if (dialer_.is_wide()) return stuck_since();
+  Instant since = kNever;
+  for (const Path& lane : paths_.lanes()) {
+    if (lane.is_up())
+      since = std::min(since, lane.current->dial.began_at() + lane.current->dial.took());
+  }
+  return since == kNever ? stuck_since() : std::max(since, stuck_since());
 }
 
 void Origin::tend_lanes(Instant now, Duration late) {
@@ -341,11 +336,8 @@ void Origin::tend_lanes(Instant now, Duration late) {
       paths_.hang_up(*stale);
     }
   }
-  // No news comes of a peer that is heard.
-  if (!is_in_doubt(now)) dialer_.forget_news();
   if (!is_paced() && detector_.needs_report(now)) ask_again(now);
-  const Instant next =
-      is_sparing(now) ? dialer_.tend_sparingly(now) : dialer_.tend(times(now, late));
+  const Instant next = dialer_.tend(times(now, late));
   // There is no timer before handle_issued().
   if (deadline_ != kNever) deadline_ = std::min(deadline_, next);
 }
@@ -356,16 +348,20 @@ void Origin::set_deadline(Instant now) {
   // The longer nothing has moved, the less a millisecond matters.
   const Duration wait =
       stuck_for < timeout ? timeout - stuck_for : std::max(tuning_.probe_after, stuck_for / 4);
+  // In a long silence all has been asked, and the watch wakes us if there is news.
+  const Duration silence = now - clock_.since();
+  Duration slowest = silence < kLongestDoubt ? kSlowestTick : kLapse;
+  // But no news comes of a handshake that the verdict waits for in vain.
+  if (silence >= kPeerDeadline && watched_.is_silent()) slowest = kSlowestTick / 4;
   deadline_ =
-      now + (is_paced() ? kSlowestTick : std::min(std::max<Duration>(wait, grace_), kSlowestTick));
+      now + (is_paced() ? kSlowestTick : std::min(std::max<Duration>(wait, grace_), slowest));
   for (const Path& path : paths_.all()) {
     if (path.pacer.is_delayed()) deadline_ = std::min(deadline_, now + path.pacer.delay_left());
   }
+  deadline_ = std::min(deadline_, std::max(now + kUsualLag, progress_at_ + kProgressDeadline));
   // One that rests asks then. Were it to wait for a tick, that would put the deadline off.
   if (const Instant ask_at = clock_.since() + kLapse; ask_at > now && is_paced())
     deadline_ = std::min(deadline_, ask_at);
-  // If it has expired, there are bytes to be read first.
-  if (clock_.expires_at() > now) deadline_ = std::min(deadline_, clock_.expires_at());
 }
 
 void Origin::follow_up(OriginChannel* running) {
@@ -381,6 +377,8 @@ void Origin::follow_up(OriginChannel* running) {
     if (is_set_aside() && deadline_ != kNever) stand_still();
   } else {
     deadline_ = kNever;
+    was_set_aside_ = false;
+    watched_.leave();
   }
 }
 
@@ -406,6 +404,7 @@ void Origin::yield(Instant now) {
 void Origin::trim() {
   if (idle()) {
     dialer_.trim();
+    watched_.trim();
     streams_.close_all();
     probation().trim();
     paths_.trim();

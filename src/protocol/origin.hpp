@@ -21,6 +21,7 @@
 #include <vector>
 
 #include "protocol/origin_state.hpp"
+#include "protocol/watch/deep_queue.hpp"
 
 namespace stile::protocol {
 
@@ -28,6 +29,25 @@ class Origin : public OriginState {
  public:
   /// `fallbacks` has an entry for each lane. The tuning and the debts must outlive it.
   Origin(EndpointId id, const std::vector<bool>& fallbacks, const Tuning& tuning, Debts& debts);
+
+  // origin_watch.cpp: promise 6.
+  /// Before anything is issued, and whenever its peer has other lanes. The watch must outlast it,
+  /// or its next call of this. `first` is as in Watch::Member, and the waker has the driver call
+  /// heed_watch().
+  void turn_to(Watch& watch, unsigned first, Waker waker, Instant now);
+  /// Whose answers to others are a reason to wait: unknown for anybody's, but none by the lanes on
+  /// which the peer denies its key or turns its dials away. Unless this is called, those of the
+  /// process wanted().
+  void set_awaited(Incarnation process, Watch::Lanes refused);
+  /// Before heed_watch(). It asks only once the verdict is due.
+  void heed_deep_queues(TcpStateOf state_of, Instant now);
+  using HasUnreadBytes = bool (*)(const OriginChannel&);
+  /// When woken, and before each handle_timeout(). `has_unread_bytes` is as there.
+  void heed_watch(Instant now, HasUnreadBytes has_unread_bytes = nullptr);
+  /// While work waits: for how long its peer has given no sign, to it or to its node.
+  [[nodiscard]] Duration peers_silence(Instant now) const;
+  /// Before the watch is destroyed, if that comes first. No call may follow.
+  void leave_watch() { watched_.leave(); }
 
   /// Before anything is issued. It goes on as if that process, which proves who it is, had been
   /// met.
@@ -54,10 +74,12 @@ class Origin : public OriginState {
   /// A bit for each lane that has yet to be tried before a successor counts, in this silence.
   void await_lanes(unsigned lanes, Instant now) { dialer_.await_lanes(lanes, now); }
   /// One that could complete the reset was put off, so the peer's two seconds count from now.
-  void wait_for_successor(Instant now) { clock_.wait_for_own_turn(now); }
+  void wait_for_successor(Instant now) { put_off_at_ = now; }
 
   /// Before anything is issued. See Refusals::soft.
   void make_soft() { queue_.make_soft(); }
+  /// Likewise. Its node's, which must outlive it.
+  void share(Congestion& congestion) { paths_.share(congestion); }
 
   // What the application issues. Nothing leaves before handle_issued(). What throws has
   // not been queued, and will have no completion.
@@ -93,11 +115,6 @@ class Origin : public OriginState {
   /// Its node is overloaded, and answers take up to so long. Until a silence has, it keeps to the
   /// one question that it has asked: more would only join the same queue. Zero ends that.
   void set_grace(Duration grace) { grace_ = std::chrono::ceil<decltype(grace_)>(grace); }
-  /// While this is set, a silent peer is dialled only a few times (dialer/sparing.cpp).
-  void set_sparing(bool sparing) { is_sparing_ = sparing; }
-  /// Its peer's machine has answered nobody `since` then. That counts as its own silence, though it
-  /// has only just been released. It is left time to try every lane.
-  void share_silence(Instant since, Instant now);
 
   // origin_credits.cpp: credits for bulk bytes.
   /// After end_read() of `count` bytes, for a channel whose link has a scheduler.
@@ -118,22 +135,15 @@ class Origin : public OriginState {
   /// After any of that.
   void handle_staged() { follow_up(); }
 
-  /// A dial that awaited its thread, or was held back, has had a turn. It leaves now, unless it is
-  /// `held_back` because enough others are trying that port.
-  void handle_dialling(OriginChannel& channel, Instant now, bool held_back = false);
-  /// Then it needs a descriptor. If false, it waits behind another dial, and will be woken.
+  /// A dial needs a descriptor. If false, it waits behind another dial, and will be woken.
   [[nodiscard]] bool may_claim(OriginChannel& channel) { return dialer_.may_claim(channel); }
-  /// After each time that it has asked for one, or might not.
+  /// After each time that it has asked for one, or might not. If `granted`, it leaves now.
   void handle_claim(OriginChannel& channel, bool granted, Instant now);
   /// TCP has connected. It need not be said of an extra stream. A `round_trip` that the kernel has
   /// measured is free of our own delays, and of a lost SYN's.
   void handle_connected(OriginChannel& channel, Instant now,
                         Duration round_trip = Duration::max()) {
     dialer_.handle_connected(channel, now, round_trip);
-  }
-  /// For each lane, just before handle_timeout(), while it is_in_doubt().
-  void handle_news(LaneId lane, const PortNews& news, Instant now) {
-    dialer_.handle_news(lane, news, now);
   }
 
   // origin_probation.cpp: what the node's endpoints tell each other of their lanes.
@@ -181,24 +191,7 @@ class Origin : public OriginState {
   /// If the call is late, `worked` is how much of the delay went on the node's own
   /// work. For the rest it was stopped or starved.
   /// `has_unread_bytes` is asked of channels that are up, and have long seemed quiet.
-  void handle_timeout(Instant now, Duration worked = {},
-                      bool (*has_unread_bytes)(const OriginChannel&) = nullptr);
-  /// The process last met has answered another endpoint, by a lane of ours, what was asked then.
-  /// The two seconds begin no earlier.
-  void handle_siblings_proof(Instant asked_at) {
-    clock_.handle_siblings_proof(asked_at);
-    if (!clock_.is_yet_to_ask()) dialer_.target_lag().handle_overtaken(asked_at - clock_.since());
-  }
-  /// Just before handle_timeout(). It asks only once the two seconds are over.
-  void heed_deep_queues(TcpStateOf state_of, Instant now) {
-    if (is_waiting() && now >= clock_.expires_at())
-      clock_.handle_siblings_proof(last_deep_delivery(paths_, state_of, now));
-  }
-  /// While the peer denies this one's key, nothing that others hear puts its deadline off.
-  void set_denied(bool denied) { clock_.set_denied(denied); }
-  /// The driver knows that the two seconds are over, though our own delays have hidden it. The
-  /// endpoint fails, unless an answer waits to be read.
-  void give_up(bool (*has_unread_bytes)(const OriginChannel&));
+  void handle_timeout(Instant now, Duration worked = {}, HasUnreadBytes has_unread_bytes = nullptr);
 
   /// A channel that is new, closed, or has something to write or to check.
   [[nodiscard]] OriginChannel* poll_wakeup() { return paths_.poll_wakeup(); }
@@ -215,14 +208,6 @@ class Origin : public OriginState {
   void yield(Instant now);
   /// It takes effect when the lanes are next tended, which is soon while work waits.
   void set_pressure(Pressure pressure) { dialer_.set_pressure(pressure); }
-  /// Likewise.
-  void set_queue(LaneId lane, const QueueGauge::Reading& queue) { dialer_.set_queue(lane, queue); }
-  /// Likewise, and it lasts until the endpoint is idle. While the peer answers other endpoints,
-  /// this one dials one connection at a time, and does not fail for want of an answer.
-  void set_saturation(const Saturation& saturation) {
-    dialer_.set_saturation(saturation);
-    if (!clock_.is_denied()) clock_.wait_for_own_turn(saturation.answered_at);
-  }
   /// Frees buffers that are empty and, if idle, closes the connections that only
   /// doubt had opened. A channel's buffers must not be between begin and end.
   void trim();
@@ -238,10 +223,11 @@ class Origin : public OriginState {
   void hang_up_all();
   void tend_lanes(Instant now, Duration late = {});
   [[nodiscard]] Duration probe_timeout() const;
+  [[nodiscard]] Instant asking_since() const;
   void ask_again(Instant now);
   [[nodiscard]] Dialer::Times times(Instant now, Duration late = {}) const;
-  void excuse_delay_in_asking(Instant now);
   [[nodiscard]] Duration take_time_in_a_buffer(Duration away, Instant now);
+  void excuse_delay_in_asking(Instant now);
   void follow_up(OriginChannel* running = nullptr);
   void make_room_for_completion(bool tagged);
   void retire();
@@ -250,7 +236,12 @@ class Origin : public OriginState {
   // origin_hold.cpp.
   void stand_still();
   [[nodiscard]] bool is_in_grace(Instant now) const;
-  [[nodiscard]] bool is_sparing(Instant now) const;
+
+  // origin_watch.cpp.
+  [[nodiscard]] Watch::Member::Standing standing() const;
+  void follow_watch(Instant now);
+  [[nodiscard]] bool is_silent(Instant now, HasUnreadBytes has_unread_bytes);
+  void note_round_trip(const OriginChannel& channel, Instant asked_at);
 
   // origin_identity.cpp: whose the work is, and writes in doubt.
   void note_owner(Incarnation owner, Sequence first);

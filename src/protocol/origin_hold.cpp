@@ -9,7 +9,7 @@ namespace stile::protocol {
 
 // Half a block is of no use to anybody, so one that has begun to leave is let go, with its add.
 void Origin::hold() {
-  if (held_from_ != Sequence::none) return;
+  if (held_from_ != Sequence::none || must_dial()) return;
   held_from_ = std::max(unsent_, queue_.floor());
   if (held_from_ > queue_.floor()) {
     const Sequence end =
@@ -32,7 +32,10 @@ bool Origin::release() {
 
 // All that has left is settled. Its next dial is the first of a new search.
 void Origin::stand_still() {
-  deadline_ = kNever;
+  if (const Instant due = std::exchange(deadline_, kNever); due != kNever) {
+    was_set_aside_ = true;
+    watched_.stand(standing(), due);
+  }
   dialer_.trim();
   streams_.set_backlog(false, {});
   if (!paths_.any_up() && !dialer_.needs_every_lane()) dialer_.narrow();
@@ -40,27 +43,17 @@ void Origin::stand_still() {
 
 // The search that may have to follow is left time for every lane.
 bool Origin::is_in_grace(Instant now) const {
-  if (grace_ == 0ns || clock_.due_at() - now <= kLastChance) return false;
+  constexpr Duration kLongest = kPeerDeadline - kLastChance;
+  if (grace_ == 0ns) return false;
+  if (now - clock_.unanswered_since() >= kLongest && peers_silence(now) >= kLongest) return false;
   const auto is_asking = [](const auto& each) {
     return !each->is_closed() && (!each->is_up() || !each->is_silent());
   };
   // Each step of a failover would otherwise renew the grace of the connection that has failed.
-  const OriginChannel* const oldest = is_sparing_ ? nullptr : oldest_asker();
+  const OriginChannel* const oldest = oldest_asker();
   const Instant heard = oldest != nullptr && oldest->is_up() ? oldest->heard.at() : heard_at();
   return now - std::max(progress_at_, heard) < grace_ &&
          std::ranges::any_of(paths_.channels(), is_asking);
-}
-
-// A connection may pass handshakes and nothing else, which only the full search gets around. And a
-// node that is short of descriptors has its own way of dialling less.
-bool Origin::is_sparing(Instant now) const {
-  return is_sparing_ && !dialer_.keeps_to_one_lane() && !pressure().is_tight &&
-         (!paths_.any_up() || clock_.due_at() - now > kLastChance);
-}
-
-void Origin::share_silence(Instant since, Instant now) {
-  if (!is_waiting() || std::max(clock_.proved_at(), heard_at()) > since) return;
-  clock_.backdate(std::max(since, now - kPeerDeadline + 3 * kAskAgain));
 }
 
 bool OriginState::is_refused() const {
@@ -71,15 +64,6 @@ bool OriginState::is_refused() const {
     balance += lane.redials.have_failed() ? 1 : -1;
   }
   return balance > 0;
-}
-
-Instant OriginState::spoke_at() const {
-  Instant at{};
-  for (const auto& channel : paths_.channels()) {
-    if (!channel->is_closed() && channel->state != OriginChannel::State::dialling)
-      at = std::max(at, channel->heard.at());
-  }
-  return at;
 }
 
 const OriginChannel* OriginState::oldest_asker() const {

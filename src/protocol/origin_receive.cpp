@@ -187,6 +187,9 @@ bool Origin::handle_welcome(OriginChannel& channel, const wire::Frame& frame, In
     fail({.code = Errc::device_failed}, Errc::device_failed);
     return true;
   }
+  // While any process would do, any had a sign to give, and to choose one takes none back.
+  if (wanted() == Incarnation::unknown && watched_.has_joined())
+    put_off_at_ = std::max(put_off_at_, watched_.look(now).signed_at);
   last_met_ = incarnation_ = welcome->incarnation;
   last_met_takes_lists_ = channel.takes_lists;
   channel.welcomed = true;
@@ -263,7 +266,7 @@ bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instan
   std::memcpy(entries.data(), body.data(), body.size());
   const Instant probed_at = report.answers_probe ? channel.probe.composed_at() : kNever;
   if (report.answers_probe) confirm_session(probed_at);
-  clock_.handle_round_trip(probed_at);
+  note_round_trip(channel, probed_at);
   clock_.handle_report(report.clock, ack.clock, probed_at, channel.own_wait, now);
   detector_.handle_report(report, channel, now);
   probation().handle_report(now);
@@ -355,10 +358,11 @@ void Origin::settle(Instant now) {
       if (!flight.retransmit) newest = flight;
     }
     if (!newest) continue;
-    clock_.handle_round_trip(newest->composed_at);
+    note_round_trip(*channel, newest->composed_at);
     detector_.handle_settled(*channel, *newest, now);
     dialer_.handle_delivered(*channel, *newest);
   }
+  if (progress) watched_.note_carried(settled_bytes);
   settled_bytes_ += static_cast<std::uint32_t>(settled_bytes);
   if (progress && now > progress_at_) {
     // Acknowledgements come in bursts, so the pace is taken over several windows.

@@ -12,7 +12,7 @@ OriginState::OriginState(EndpointId id, const std::vector<bool>& fallbacks, cons
       debts_(debts),
       queue_(tuning.piece_bytes, counters_),
       paths_(fallbacks),
-      dialer_(paths_, clock_, counters_, raw(id)),
+      dialer_(paths_, clock_, watched_, counters_, raw(id)),
       id_(id) {
   STILE_CHECK(tuning.piece_bytes <= wire::kMaxPieceBytes);
   STILE_CHECK(tuning.window_operations <= wire::kWindowOperations);

@@ -21,7 +21,6 @@
 #include "protocol/multipath/slow_lane_alarm.hpp"
 #include "protocol/multipath/striper.hpp"
 #include "protocol/origin_channel.hpp"
-#include "protocol/search/deep_queue.hpp"
 #include "protocol/silence_clock.hpp"
 #include "protocol/tuning.hpp"
 #include "protocol/usage.hpp"
@@ -102,11 +101,8 @@ class OriginState {
   [[nodiscard]] Instant held_until() const { return queue_.held_until(); }
   /// Since when it has waited for nothing but room for a notification, or kNever.
   [[nodiscard]] Instant held_since() const { return is_held() ? credit_.held_since() : kNever; }
-  /// When its two seconds began.
+  /// When its own silence began.
   [[nodiscard]] Instant silent_since() const { return clock_.since(); }
-  /// When they end, with all that is waited for.
-  [[nodiscard]] Instant fails_at() const { return clock_.expires_at(); }
-  [[nodiscard]] Instant silent_since_but_for_stops() const { return clock_.since_but_for_stops(); }
   [[nodiscard]] Instant silent_since_unexcused() const { return clock_.unexcused_since(); }
   /// The process last met has answered something that was asked then, or later.
   [[nodiscard]] Instant proved_at() const { return clock_.proved_at(); }
@@ -114,12 +110,12 @@ class OriginState {
   [[nodiscard]] Instant moved_at() const { return progress_at_; }
   /// While it is waiting: since when there has been none.
   [[nodiscard]] Instant unmoved_since() const { return std::min(progress_at_, held_since()); }
-  /// When the peer's process last spoke by a connection that it still has, even in a handshake.
-  [[nodiscard]] Instant spoke_at() const;
   /// When anything last came by a connection that it still has, even a step of a handshake.
   [[nodiscard]] Instant heard_at() const;
   /// The connection that has owed an answer for longest, or else the oldest dial, or null.
   [[nodiscard]] const OriginChannel* oldest_asker() const;
+  /// It is held, but the watch needs it to dial.
+  [[nodiscard]] bool must_dial() const { return watched_.must_dial(); }
   /// Work waits, and there is no lane or no answer. The timer then decides when to dial
   /// again, and its lateness has to show how long the handshakes are being kept waiting.
   [[nodiscard]] bool is_in_doubt(Instant now) const {
@@ -140,10 +136,6 @@ class OriginState {
     return LaneId{static_cast<std::uint8_t>(dialer_.preferred_lane())};
   }
   [[nodiscard]] Pressure pressure() const { return dialer_.pressure(); }
-  /// That lane may always take so long where others do not, so its round trip proves no queue.
-  [[nodiscard]] bool may_only_be_longer(LaneId lane, Duration round_trip) const {
-    return dialer_.may_only_be_longer(lane, round_trip);
-  }
   /// A later dial on its lane has said hello too. A target that hears that first hangs up on it.
   [[nodiscard]] bool may_be_overtaken(const OriginChannel& channel) const {
     const OriginChannel* const other = paths_.other(channel);
@@ -205,6 +197,7 @@ class OriginState {
   EndpointQueue queue_;
   PathSet paths_;
   SilenceClock clock_;
+  mutable Watched watched_;  // To look at the watch catches up with it.
   Dialer dialer_;
   LossDetector detector_{paths_, tuning_};
   Probation::State probation_;
@@ -256,16 +249,19 @@ class OriginState {
   Sequence cautious_until_{};            // Nothing is sent ahead while the floor is below this.
   [[no_unique_address]] Stripe stripe_;  // The block that the lanes are sharing out.
   std::chrono::duration<std::uint16_t, std::milli> grace_{};
-  bool is_sparing_ = false;
+  std::uint16_t refused_ = 0;       // As in Watch::Member::Standing.
+  bool names_awaited_ : 1 = false;  // The driver does, in place of wanted().
+  bool was_set_aside_ = false;      // And has not been at work since.
+  Incarnation awaited_ = Incarnation::unknown;
+  std::uint32_t advances_ = 0;
   std::uint32_t settled_bytes_ = 0;
   Rate pace_{0};  // At which work has been settling since it began to wait.
-  std::uint32_t advances_ = 0;
-  std::chrono::duration<std::int32_t, std::nano> usually_away_{};  // When our timer was due.
 
   std::unique_ptr<Meters, MetersDeleter> meters_;  // Once it has met a contested link.
 
   Instant progress_at_{};  // Or when work began to wait.
   Instant rested_at_{};    // When it last had nothing in flight, and nothing unanswered.
+  Instant put_off_at_{};   // By a successor that could complete its reset, or an earlier sign.
   Instant deadline_ = kNever;
 };
 

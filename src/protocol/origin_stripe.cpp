@@ -174,6 +174,8 @@ std::size_t Origin::bundle_limit(const OriginChannel& channel, Sequence next) co
   // Of a lane's part of the window, some is on its way while some is being acknowledged.
   if (lane[way_].is_measured() || way_ == Direction::in)
     share = std::min(share, window_bytes() / (3 * able_to_take(next).count()));
+  const std::size_t limit = striper.queue_limit();
+  share = std::min(share, next < unsent_ ? limit : limit - std::min(limit, flight_bytes()));
   if (striper.are_even()) return share;
   // Replies free the window a little at a time. To ask for as little would cost more than to be off
   // by so much.

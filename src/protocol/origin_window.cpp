@@ -34,8 +34,8 @@ std::size_t Origin::window_bytes() const {
   const std::size_t most_bytes =
       tuning_.window_bytes * std::min<std::size_t>(per_lane + rtt / 500us, 4);
   return std::min(
-      std::max(within(std::max(bytes, least_bytes), room_.window_bytes), tuning_.bundle_bytes),
-      most_bytes);
+      {std::max(within(std::max(bytes, least_bytes), room_.window_bytes), tuning_.bundle_bytes),
+       most_bytes, striper.queue_limit()});
 }
 
 // The window may shrink while all that is in flight is bytes that the target has not been asked

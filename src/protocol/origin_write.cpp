@@ -11,7 +11,7 @@ bool Origin::has_more_to_write(const OriginChannel& channel) const {
 std::span<const Bytes> Origin::begin_write(OriginChannel& channel, Instant now) {
   channel.suspicion.begin_write();
   if (channel.is_closed()) return {};
-  if (channel.is_up() && queue_.waiting()) excuse_delay_in_asking(now);
+  if (channel.is_up() && now - clock_.since() > kLapse) excuse_delay_in_asking(now);
   if (channel.output.empty()) compose(channel, now);
   // Round trips are timed from here. After the write the thread may have been kept
   // from its clock until the answer was back, and the shortest is never forgotten.
@@ -29,7 +29,6 @@ void Origin::end_write(OriginChannel& channel, std::size_t count, Instant now) {
     const bool has_stopped = channel.progress.is_behind() && channel.owed_since() <= now - kLapse;
     if (!has_stopped || count > wire::kMaxInlineBytes) channel.suspicion.clear();
   }
-  if (channel.is_up()) clock_.handle_asked();
   if (channel.is_up() && count > 0) channel.progress.note_write(count, now);
   const bool is_whole =
       channel.is_up() && channel.progress.written_bytes() == channel.progress.composed_bytes();
@@ -91,7 +90,7 @@ void Origin::compose(OriginChannel& channel, Instant now) {
 }
 
 void Origin::compose_hello(OriginChannel& channel, Instant now) {
-  if (!dialer_.handle_opening(channel, now)) return;
+  dialer_.handle_opening(channel, now);
   // The handshake may not have shown yet who answers. Any but the process that we are bound to
   // fails the endpoint. If there is none, and one that is owed answers, it gets another hello.
   const Incarnation process =

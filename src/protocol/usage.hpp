@@ -26,11 +26,8 @@ struct Usage {
 /// How hard its node's cache of connections presses on an endpoint. By default, not at all.
 struct Pressure {
   bool one_lane : 1 = false;    ///< There is room for no more, while its peer is heard.
-  bool is_tight : 1 = false;    ///< It has few descriptors to spare.
   bool dials_wait : 1 = false;  ///< Some are in line for one,
   bool is_full : 1 = false;     ///< and not only because searches have had their share.
-  /// It is tight, the peer is silent, and another endpoint searches for it.
-  bool defers : 1 = false;
 
   friend bool operator==(Pressure, Pressure) = default;
 };

@@ -109,16 +109,30 @@ TEST_F(AScriptedOutbox, AddsUpOutagesOnlyWhileNoPieceLands) {
   EXPECT_TRUE(block->done);
 }
 
-TEST_F(AScriptedOutbox, CountsTheTimeForWhichItsResetIsHeldOnlyIfThatThenFails) {
+TEST_F(AScriptedOutbox, CountsTheTimeForWhichItsResetWaitsForALivingPeerOnlyIfThatThenFails) {
+  const auto block = send();
+  complete({.code = Errc::peer_failed}, 2s);
+  for (const Instant end = now + 10s; now < end && !block->done;) {
+    found.silence = now.time_since_epoch() % 1s;  // It gives a sign every second.
+    sender.feed(now = sender.due_at());
+  }
+  ASSERT_FALSE(block->done);
+  found.silence.reset();
+  complete({.code = Errc::peer_failed});
+  EXPECT_EQ(block->error.value_or(Error(Errc::ok)).code(), Errc::peer_failed);
+}
+
+TEST_F(AScriptedOutbox, CountsWhatTheWatchCallsSilenceThoughItsResetIsHeld) {
   const auto block = send();
   complete({.code = Errc::peer_failed}, 2s);
   found.is_held = true;
-  for (const Instant end = now + 10s; now < end && !block->done;)
-    sender.feed(now = sender.due_at());
-  ASSERT_FALSE(block->done);
-  found.is_held = false;
-  complete({.code = Errc::peer_failed});
-  EXPECT_EQ(block->error.value_or(Error(Errc::ok)).code(), Errc::peer_failed);
+  const Instant failed_at = now;
+  while (!block->done && now < failed_at + 10s) {
+    now = sender.due_at();
+    found.silence = now - failed_at;
+    sender.feed(now);
+  }
+  EXPECT_EQ(now - failed_at, 3s);
 }
 
 using ATypedOutbox = Boxes;

@@ -37,9 +37,10 @@ class Memory : public testing::Test {
   /// Too small to be shared between lanes, so that the others are connected and never used.
   void hand_off_a_piece_from_each_in_turn() {
     for (std::size_t peer = 0; peer < endpoints.size(); ++peer) {
-      must(endpoints[peer].reset());  // That dials every lane.
+      must(endpoints[peer].reset());
+      must(endpoints[peer].ping(Tag{}));  // That dials every lane.
       hand_off(peer, ConstBytes(source).first(kPieceBytes));
-      complete(1);
+      complete(2);
     }
   }
 

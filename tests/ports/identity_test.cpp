@@ -731,8 +731,9 @@ TEST_F(VacatedSocketTimed, APeerThatHasGotItBackIsKnownByItAfterARestart) {
   start_behind_a_relay();
   move_to(9);
   move_to(2);
-  await("the relay leads to it again",
-        [&] { return reach(*endpoint) != Errc::ok || works(state().lanes[1].state); });
+  await("the relay leads to it again", [&] {
+    return reach(*endpoint) != Errc::ok || ping() != Errc::ok || works(state().lanes[1].state);
+  });
   lose_a_put();
   network->break_switch(1);
   end_the_peer();

@@ -2,7 +2,6 @@
 #pragma once
 
 #include "protocol/admission/turn.hpp"
-#include "protocol/search/peer_search.hpp"
 #include "rigs.hpp"
 
 namespace stile::protocol {
@@ -72,12 +71,19 @@ class AnEndpointOfAnOverloadedNode : public ANode {
   struct OwnTurn final : Turn {
     using Turn::Turn;
     void handle_placed() noexcept override {}
+    [[nodiscard]] TcpState tcp_state(const OriginChannel& /*channel*/) const override {
+      return tcp;
+    }
+
+    TcpState tcp;
   };
 
   /// As a driver does.
   void drive(Duration time) {
     for (const Instant until = now + time; now < until; now += kStep) {
       rig.from.now = rig.to.now = now;
+      rig.from.answer_datagrams(peer_lives ? 0b1111 : 0);
+      rig.from.keep_watch();
       if (turn.follow(now)) rig.from.send();
       rig.from.origin.handle_timeout(now);
       rig.from.run();
@@ -101,8 +107,7 @@ class AnEndpointOfAnOverloadedNode : public ANode {
   }
 
   PairRig rig;
-  PeerSearch search;
-  OwnTurn turn{rig.from.origin, admission, {PeerKey{2}, kCard}, search.deadline};
+  OwnTurn turn{rig.from.origin, admission, {PeerKey{2}, kCard}};
   bool peer_lives = true;
 };
 

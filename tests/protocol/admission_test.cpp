@@ -58,6 +58,19 @@ TEST_F(ANode, NorIsABusyOneUnlessHandshakesCouldRunOutOfTime) {
   EXPECT_TRUE(admission.is_limited(Work::contact));
 }
 
+TEST_F(ANode, IsOverloadedByAQueueThatOverflowsHoweverShortIfItMakesManyContacts) {
+  hear(1, 1ms);
+  meet_a_queue();
+  for (int lost = 0; lost < 2; ++lost) admission.observe_dial(kCard, 1s, 1ms, now);
+  meet_a_queue();
+  ASSERT_FALSE(admission.is_limited(Work::contact));
+  for (int count = 0; count <= Window::kLittleWork; ++count)
+    admission.change_demand({}, {.is_late_contact = true});
+  meet_a_queue();
+  EXPECT_EQ(ask(1).state(), State::placed);
+  EXPECT_EQ(ask(2).state(), State::waiting);
+}
+
 TEST_F(ANode, TakesNeitherItsOwnLatenessNorALaneFaultForAFullQueue) {
   set_demand(10);
   hear(1, 1ms);
@@ -184,6 +197,18 @@ TEST_F(ANode, LetsPeersTakeTurns) {
   EXPECT_EQ(other.woken, 1);
 }
 
+TEST_F(ANode, GivesEverybodyATurnThoughOthersKeepComingFasterThanPlaces) {
+  overload();
+  for (std::uint64_t peer = 0; peer < 600; ++peer) ask(peer);
+  const std::size_t first = claims.size();
+  // Peers share the line's 256 queues, and each round serves every queue once.
+  for (int turn = 0; turn < 3 * 256; ++turn) {
+    for (int count = 0; count < 5; ++count) ask(claims.size());
+    admission.leave(*std::ranges::find(claims, State::placed, &Claim::state), now);
+  }
+  for (std::size_t at = 0; at < first; ++at) EXPECT_NE(claims[at].state(), State::waiting) << at;
+}
+
 TEST_F(ANode, DoesNotHoldItAgainstAPeerThatEarlierWorkForItLeftWithoutATurn) {
   overload();
   for (int count = 0; count < 100; ++count) ask(1);
@@ -284,7 +309,7 @@ TEST_F(AnEndpointOfAnOverloadedNode, GivesUpItsPlaceIfItsPeerIsSilentAndFailsInT
   EXPECT_EQ(next.state(), State::placed);
   drive(1500ms);
   EXPECT_FALSE(rig.from.origin.failure());
-  drive(100ms);
+  drive(kLastAnswer + 100ms);
   EXPECT_THAT(rig.from.outcomes(), ElementsAre(Errc::peer_failed));
 }
 
@@ -297,7 +322,7 @@ TEST_F(AnEndpointOfAnOverloadedNode, NeedsNoPlaceIfItIsConnectedAndSoFailsInTwoS
   drive(1990ms);
   EXPECT_EQ(rig.from.state().held, Held::no);
   EXPECT_FALSE(rig.from.origin.failure());
-  drive(20ms);
+  drive(kLastAnswer + 20ms);
   EXPECT_THAT(rig.from.outcomes(), ElementsAre(Errc::peer_failed));
 }
 
@@ -312,7 +337,7 @@ TEST_F(AnEndpointOfAnOverloadedNode, NeedsNoPlaceToFailInTwoSecondsOnceItsPeerHa
   for (unsigned lane = 0; lane < 3; ++lane) rig.from.kill(rig.from.lane(lane));
   drive(1990ms);
   EXPECT_FALSE(rig.from.origin.failure());
-  drive(20ms);
+  drive(kLastAnswer + 20ms);
   EXPECT_THAT(rig.from.outcomes(), ElementsAre(Errc::peer_failed));
 }
 
@@ -338,8 +363,51 @@ TEST_F(AnEndpointOfAnOverloadedNode, FailsInTwoSecondsIfAJammedLinkIsCut) {
   send();
   drive(1990ms);
   EXPECT_FALSE(rig.from.origin.failure());
-  drive(20ms);
+  drive(kLastAnswer + 20ms);
   EXPECT_THAT(rig.from.outcomes(), ElementsAre(Errc::peer_failed));
+}
+
+TEST_F(AnEndpointOfAnOverloadedNode, IsNotHeldForTheMachineThatItHasBeenRedirectedFrom) {
+  turn.redirect({PeerKey{3}, PeerKey{7}});
+  begin_to_wait();
+  drive(10ms);
+  EXPECT_THAT(rig.from.succeeded(), ElementsAre(1));
+}
+
+TEST_F(AnEndpointOfAnOverloadedNode, GivesUpItsPlaceAtOnceAndFailsOnTimeIfItsPeersHostRefuses) {
+  peer_lives = rig.from.dials_every_lane = rig.from.challenged = false;
+  begin_to_wait();
+  admission.leave(claims[0], now);
+  const Claim& next = ask(3);
+  const auto refuse_for = [&](Duration time) {
+    for (const Instant until = now + time; now < until; drive(5ms)) {
+      for (std::size_t at = 0; at < rig.from.ends.size(); ++at) {
+        if (!rig.from.ends[at].is_closed()) rig.from.kill(rig.from.ends[at]);
+      }
+    }
+  };
+  refuse_for(100ms);
+  EXPECT_EQ(next.state(), State::placed);
+  refuse_for(1890ms);
+  EXPECT_FALSE(rig.from.origin.failure());
+  refuse_for(kLastAnswer + 20ms);
+  EXPECT_THAT(rig.from.outcomes(), ElementsAre(Errc::peer_failed));
+}
+
+TEST_F(AnEndpointOfAnOverloadedNode, FindsAQueueWithoutADialIfItsKernelsRoundTripIsLongToo) {
+  hear(1, 1ms);
+  for (const PeerKey peer : {PeerKey{10}, PeerKey{11}})
+    admission.observe({Of::connect, Work::contact, {peer, kCard}, kCard, 150ms}, now);
+  for (const Duration kernels : {40ms, 150ms}) {
+    turn.tcp.round_trip = kernels;
+    rig.from.add(1);
+    send();
+    rig.from.now = rig.to.now = now += 150ms;
+    rig.carry();
+    for (OriginEnd& end : rig.from.ends) turn.handle_read(*end.channel, [] { return kCard; });
+    EXPECT_EQ(admission.sees_a_queue(now), kernels == 150ms);
+    now += 1ms;
+  }
 }
 
 TEST_F(AnEndpointOfAnOverloadedNode, LeavesTheLineWhenItIsCancelled) {
@@ -348,99 +416,6 @@ TEST_F(AnEndpointOfAnOverloadedNode, LeavesTheLineWhenItIsCancelled) {
   drive(kStep);
   EXPECT_THAT(rig.from.outcomes(), ElementsAre(Errc::cancelled));
   EXPECT_FALSE(admission.is_full(Work::contact));
-}
-
-/// Its only place is taken for good, and one of them began before that.
-class EndpointsOfOneSilentPeer : public ANode {
- protected:
-  struct Endpoint final : Turn {
-    Endpoint(OriginRig& its_rig, Admission& admission, SharedDeadline& peer)
-        : Turn(its_rig.origin, admission, {PeerKey{2}, kCard}, peer), rig(its_rig) {}
-    void handle_placed() noexcept override {}
-
-    OriginRig& rig;
-    Instant issued_at{};
-    Instant failed_at = kNever;
-  };
-
-  Endpoint& issue() {
-    Endpoint& each = endpoints.emplace_back(rigs.emplace_back(), admission, search.deadline);
-    each.issued_at = each.rig.now = now;
-    each.rig.add(1);
-    each.follow(now);
-    each.rig.send();
-    return each;
-  }
-  void drive(Duration time) {
-    for (const Instant until = now + time; now < until; now += 1ms) {
-      for (Endpoint& each : endpoints) {
-        Origin& origin = each.rig.origin;
-        each.rig.now = now;
-        if (each.follow(now)) each.rig.send();
-        const bool is_due = now >= origin.deadline();
-        origin.handle_timeout(now);
-        if (is_due) each.confer(now);
-        each.rig.run();
-        if (each.is_unsettled()) each.settle(now);
-        if (origin.failure()) each.failed_at = std::min(each.failed_at, now);
-      }
-    }
-  }
-  void SetUp() override {
-    ANode::SetUp();
-    overload();
-    issue();
-    drive(admission.timeout(Work::contact) + kSlowestTick);
-    ASSERT_EQ(ask(1).state(), State::placed);
-  }
-
-  PeerSearch search;
-  std::deque<OriginRig> rigs;
-  std::deque<Endpoint> endpoints;
-};
-
-TEST_F(EndpointsOfOneSilentPeer, EachFailTwoSecondsAfterTheirIssueThoughFewOfThemAsk) {
-  for (int count = 0; count < 60; ++count) {
-    issue();
-    drive(100ms);
-  }
-  drive(2100ms);
-  for (const Endpoint& each : endpoints) {
-    EXPECT_GE(each.failed_at - each.issued_at, 2s);
-    EXPECT_LE(each.failed_at - each.issued_at, 2050ms);
-  }
-  EXPECT_LE(std::ranges::count_if(rigs, [](const OriginRig& rig) { return !rig.ends.empty(); }), 5);
-}
-
-TEST_F(EndpointsOfOneSilentPeer, KeepTheirClockIfTheOneThatAsksIsCancelled) {
-  const Endpoint& held = issue();
-  drive(500ms);
-  issue();
-  drive(500ms);
-  rigs.front().origin.cancel();
-  drive(1050ms);
-  EXPECT_GE(held.failed_at - held.issued_at, 2s);
-  EXPECT_LE(held.failed_at - held.issued_at, 2050ms);
-}
-
-TEST_F(EndpointsOfOneSilentPeer, CountFromItsLastAnswerToAnyOfThem) {
-  const Endpoint& held = issue();
-  drive(1s);
-  const Instant answered_at = now;
-  search.liveness.heard(now, [] { return 0ns; });
-  drive(2050ms);
-  EXPECT_GE(held.failed_at - answered_at, 2s);
-  EXPECT_LE(held.failed_at - answered_at, 2050ms);
-}
-
-TEST_F(EndpointsOfOneSilentPeer, DoNotCountAStopOfTheirOwnProcess) {
-  const Endpoint& held = issue();
-  drive(500ms);
-  now += 3s;
-  drive(500ms);
-  EXPECT_EQ(held.failed_at, kNever);
-  drive(1100ms);
-  EXPECT_NE(held.failed_at, kNever);
 }
 
 TEST(AnOriginThatIsHeld, SendsNoFurtherBlockUntilItIsReleased) {

@@ -1,7 +1,6 @@
 // Many cold endpoints behind one link that passes only so many packets a second. Their dials must
 // not feed the queue that makes them late (journal/one-dial-schedule.md).
 #include "protocol/admission/turn.hpp"
-#include "protocol/search/peer_search.hpp"
 #include "rigs.hpp"
 
 namespace stile::protocol {
@@ -37,7 +36,7 @@ class Bottleneck {
   /// New endpoints keep beginning meanwhile.
   void run(Duration time) {
     for (const Instant until = now_ + time; now_ < until;) {
-      begin(pairs_.emplace_back());
+      begin();
       advance(gap_);
     }
   }
@@ -123,8 +122,7 @@ class Bottleneck {
   class PairsTurn final : public Turn {
    public:
     PairsTurn(Bottleneck& link, Pair& pair, Admission& admission)
-        : Turn(pair.from.origin, admission, {PeerKey{link.pairs_.size()}, pair.card},
-               pair.search.deadline),
+        : Turn(pair.from.origin, admission, {PeerKey{link.pairs_.size()}, pair.card}),
           link_(link),
           pair_(pair) {}
 
@@ -136,14 +134,19 @@ class Bottleneck {
     Bottleneck& link_;
     Pair& pair_;
   };
+  struct Node {
+    Admission admission;
+    QuestionBudget budget;
+  };
   struct Pair {
-    OriginRig from;
+    Pair(Node& its_node, PeerKey its_card) : node(its_node), card(its_card) {}
+
+    Node& node;
+    const PeerKey card;  // Which several peers share.
+    Watch watch{4, node.budget, card};
+    OriginRig from{small_pieces(), &watch};
     TargetRig to;
     std::deque<Connection> connections;  // One for each of from.ends.
-    QueueGauge* gauge = nullptr;         // Its node's.
-    QueueGauge::Machine machine{};       // Its peer's.
-    PeerKey card{};                      // Which several peers share.
-    PeerSearch search;
     std::optional<PairsTurn> turn;
     Instant began_at{};
     Instant ended_at = kNever;
@@ -165,29 +168,39 @@ class Bottleneck {
        pair, std::move(on_arrival));
   }
 
-  void heed_queues(Pair& pair) const {
-    for (std::uint8_t lane = 0; lane < 4; ++lane)
-      pair.from.origin.set_queue(LaneId{lane}, pair.gauge->read({pair.machine, lane}, now_));
-  }
-
-  void begin(Pair& pair) {
+  void begin() {
+    const std::size_t number = pairs_.size() + 1;
+    const bool is_across = number % 2 == 0;
+    Pair& pair =
+        pairs_.emplace_back(nodes_.at(number / 2 % nodes_.size()),
+                            PeerKey{is_across && queued_machines_ > 0 ? kCards : number % kCards});
     pair.began_at = now_;
-    pair.machine = QueueGauge::Machine{pairs_.size()};
-    pair.is_across = pairs_.size() % 2 == 0;
+    pair.is_across = is_across;
     pair.from.dials_every_lane = pair.from.challenged = false;
-    pair.gauge = &gauges_.at(pairs_.size() / 2 % gauges_.size());
-    pair.card = PeerKey{pair.is_across && queued_machines_ > 0 ? kCards : pairs_.size() % kCards};
-    pair.turn.emplace(*this, pair, admissions_.at(pairs_.size() / 2 % admissions_.size()));
+    pair.turn.emplace(*this, pair, pair.node.admission);
     at(now_, pair, [&pair, this] {
-      heed_queues(pair);
       if (resets_) pair.from.origin.reset({});
       pair.from.add(1);
       pair.turn->follow(now_);
       pair.from.send();
     });
   }
+  void keep_watch(Pair& pair) {
+    Watch& watch = pair.from.watch;
+    const Watch::Lanes asked = now_ >= watch.deadline() ? watch.poll(now_) : Watch::Lanes();
+    for (unsigned lane = 0; lane < 4; ++lane) {
+      if (!asked[lane] || queue_time() > longest_queue_) continue;
+      send(pair, Way::out, 1, [&, this, answer = Watch::Answer{lane, kIncarnation, now_}] {
+        send(pair, Way::back, 1, [&, this, answer] {
+          watch.handle_answer(answer, now_);
+          take_turn(pair);
+        });
+      });
+    }
+    pair.from.origin.heed_watch(now_);
+  }
   void take_turn(Pair& pair) {
-    heed_queues(pair);
+    keep_watch(pair);
     if (pair.turn->follow(now_)) pair.from.send();
   }
 
@@ -204,11 +217,8 @@ class Bottleneck {
     if (near.is_closed() || connection.is_open) return send(pair, Way::out, 1, [] {});
     connection.is_open = true;
     const Duration round_trip = now_ - connection.syn_at;
-    pair.gauge->observe({pair.machine, near.lane}, round_trip, now_,
-                        pair.from.origin.may_only_be_longer(near.channel->lane, round_trip));
-    heed_queues(pair);
     pair.turn->handle_connected(pair.card, now_ - near.channel->dial.began_at(), round_trip, now_);
-    pair.from.origin.handle_connected(*near.channel, now_);
+    pair.from.origin.handle_connected(*near.channel, now_, round_trip);
     send(pair, Way::out, 2, [&, this] {
       send(pair, Way::back, 2, [&] {
         near.challenged = true;
@@ -226,8 +236,9 @@ class Bottleneck {
       if (index == pair.connections.size()) send_syn(pair, near, pair.connections.emplace_back());
       carry(pair, near, pair.connections[index]);
     }
-    if (pair.from.origin.deadline() >= pair.timer) return;
-    pair.timer = pair.from.origin.deadline();
+    const Instant due = std::min(pair.from.origin.deadline(), pair.from.watch.deadline());
+    if (std::max(due, now_) >= pair.timer) return;
+    pair.timer = std::max(due, now_);
     at(pair.timer, pair, [&, this] {
       if (now_ >= pair.timer) pair.timer = kNever;
       take_turn(pair);
@@ -268,8 +279,7 @@ class Bottleneck {
   std::array<Instant, 2> free_at_{};  // By Way.
   bool is_split_ = false;
   bool resets_ = false;
-  std::array<QueueGauge, 16> gauges_;
-  std::vector<Admission> admissions_ = std::vector<Admission>(gauges_.size());
+  std::vector<Node> nodes_ = std::vector<Node>(16);
   std::multimap<Instant, std::pair<Pair*, Action>> events_;
   std::deque<Pair> pairs_;  // Last, since a turn that ends may wake another.
 };
@@ -341,12 +351,14 @@ TEST(ASplitThatHeals, FailsNobodyInItsBacklogOnABusyLink) {
 }
 
 // See journal/bugs/healed-split-overloads-a-link.md.
-TEST(ASplitThatHeals, KnownIssueOnANearlyFullLinkItsBacklogKeepsTheQueueFull) {
+TEST(ASplitThatHeals, NorOnOneThatIsNearlyFull) {
   Bottleneck link(90);
   link.split(2s);
   link.run(1s);
-  EXPECT_GT(link.queue_time(), 500ms);
-  EXPECT_GT(link.failed_with(100ms), 0);
+  EXPECT_LT(link.queue_time(), 500ms);
+  link.advance(5s);
+  EXPECT_EQ(link.failed_with(500ms), 0) << "though they had time to pass that queue";
+  EXPECT_TRUE(link.each_success_was_applied_once());
 }
 
 void expect_to_bear(int percent_busy) {

@@ -4,6 +4,8 @@
 namespace stile::protocol {
 namespace {
 
+constexpr Duration kVerdict = kPeerDeadline + kLastAnswer;
+
 class ADeepQueue : public testing::Test, public OriginRig {
  protected:
   ADeepQueue() {
@@ -20,7 +22,9 @@ class ADeepQueue : public testing::Test, public OriginRig {
     for (; !origin.failure(); run()) {
       now += 1ms;
       tcp = {round_trip, std::max(now - began - delivers_for, Duration::zero()), deviation};
+      if (now >= watch.deadline()) std::ignore = watch.poll(now);
       origin.heed_deep_queues([](const OriginChannel&) { return tcp; }, now);
+      origin.heed_watch(now);
       origin.handle_timeout(now);
     }
     return now - began;
@@ -28,17 +32,17 @@ class ADeepQueue : public testing::Test, public OriginRig {
 };
 
 TEST_F(ADeepQueue, FailsNoPeerUntilTcpHasDeliveredNothingForTwoSeconds) {
-  EXPECT_EQ(time_to_fail(2s, 5s), 7s);
+  EXPECT_EQ(time_to_fail(2s, 5s), 5s + kVerdict);
 }
 
 TEST_F(ADeepQueue, PutsNothingOffIfTheHostIsDead) {
-  EXPECT_EQ(time_to_fail(2s, 0s), kPeerDeadline);
+  EXPECT_EQ(time_to_fail(2s, 0s), kVerdict);
 }
 
 TEST_F(ADeepQueue, IsNotShownByOneLateAcknowledgement) {
   const Duration late =
       4s;  // TCP adds an eighth of it to the mean, and a quarter to the deviation.
-  EXPECT_EQ(time_to_fail(late / 8, 800ms, late / 4), kPeerDeadline);
+  EXPECT_EQ(time_to_fail(late / 8, 800ms, late / 4), kVerdict);
 }
 
 TEST_F(ADeepQueue, IsNoExcuseForEver) {
@@ -46,7 +50,7 @@ TEST_F(ADeepQueue, IsNoExcuseForEver) {
 }
 
 TEST_F(ADeepQueue, IsNeededOrTheKernelWouldAnswerForAStoppedProcess) {
-  EXPECT_EQ(time_to_fail(300ms, 5s), kPeerDeadline);
+  EXPECT_EQ(time_to_fail(300ms, 5s), kVerdict);
 }
 
 }  // namespace

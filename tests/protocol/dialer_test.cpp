@@ -86,53 +86,15 @@ class OwnSlowness : public testing::Test, public OriginRig {
 TEST_F(OwnSlowness, AConnectionWhoseProbeWeHaveNotWrittenGetsNoRival) {
   run_only_the_timer(kTcpRecovery, nullptr);
   EXPECT_EQ(dials(0), 1U);
+  EXPECT_EQ(ends.size(), 3U);
   run_only_the_timer(kTcpRecovery, nullptr);
-  EXPECT_GT(dials(0), 1U) << "but now it has been written";
+  EXPECT_GT(ends.size(), 3U) << "but now it has been written";
 }
 
 TEST_F(OwnSlowness, NorDoesOneWhoseAnswerWeHaveNotRead) {
   advance(10ms);
   run_only_the_timer(kPeerDeadline, [](const OriginChannel&) { return true; });
   EXPECT_EQ(dials(0) + dials(1) + dials(2), 3U);
-}
-
-/// Its first dials have been lost, as all that meets a full queue may be.
-class FirstContact : public testing::Test, public OriginRig {
- protected:
-  FirstContact() {
-    challenged = false;
-    add(1);
-    send();
-  }
-  OriginEnd& await_replacement(unsigned index) {
-    while (dials(index) < 2) advance(1ms);
-    return lane(index);
-  }
-};
-
-TEST_F(FirstContact, RivalsAreNotAllDialledAtOneMoment) {
-  await_replacement(0);
-  EXPECT_EQ(dials(1), 1U);
-  await_replacement(1);
-  EXPECT_EQ(dials(2), 1U);
-}
-
-TEST_F(FirstContact, ARivalHasTimeForEachStepOfAHandshakeThatMeetsAQueue) {
-  constexpr Duration kRoundTrip = 140ms;
-  OriginEnd& rival = await_replacement(0);
-  advance(2 * kRoundTrip);
-  challenged = true;
-  run(&ends.front());  // Having said hello, the first is not overtaken.
-  run(&rival);
-  advance(kRoundTrip);
-  EXPECT_FALSE(rival.is_closed());
-}
-
-TEST_F(FirstContact, TheLastDialsBeforeTheDeadlineComeOftenAllTheSame) {
-  advance(kPeerDeadline - 4 * kAskAgain);
-  const std::size_t before = dials(0);
-  advance(4 * kAskAgain - 1ms);
-  EXPECT_GE(dials(0) - before, 3U);
 }
 
 TEST(HandshakesAlone, DoNotPutOffTheDeadlineHoweverSlowTheyAre) {
@@ -147,7 +109,7 @@ TEST(HandshakesAlone, DoNotPutOffTheDeadlineHoweverSlowTheyAre) {
     if (newest.is_closed() || newest.channel->is_up()) continue;
     if (rig.now - newest.channel->dial.began_at() >= 50ms) rig.tell(newest, forge::welcome());
   }
-  EXPECT_EQ(rig.now - began, kPeerDeadline);
+  EXPECT_EQ(rig.now - began, kPeerDeadline + kLastAnswer);
 }
 
 }  // namespace

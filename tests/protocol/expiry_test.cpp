@@ -337,8 +337,8 @@ TEST(Debts, IfTheProcessThatAnswersItIsOwedOneItGetsAnotherHelloFirst) {
   rig.debts.add(kIncarnation);
   rig.add(1);
   rig.send();
-  rig.tell(rig.lane(0), forge::welcome());
-  EXPECT_EQ(rig.lane(0).take().hellos.at(0).cutoff, 1U);
+  for (const unsigned lane : {0, 1, 2}) rig.tell(rig.lane(lane), forge::welcome());
+  EXPECT_EQ(rig.ends.back().take().hellos.at(0).cutoff, 1U);
   EXPECT_THAT(rig.take_sent(), IsEmpty());
 }
 

@@ -90,7 +90,7 @@ TEST_F(FewDescriptors, WithOneConnectionItOutlivesAShortOutageAndStillMeetsItsDe
   EXPECT_EQ(most_connections_in(3s), 1U);
   EXPECT_EQ(from.origin.failure().value().code, Errc::peer_failed);
   EXPECT_GE(from.now - began, kPeerDeadline);
-  EXPECT_LE(from.now - began, kPeerDeadline + kLapse);
+  EXPECT_LE(from.now - began, kPeerDeadline + kLastAnswer + kSlowestTick);
 }
 
 TEST_F(FewDescriptors, ATrainThatYieldsItsConnectionsGoesOn) {
@@ -175,7 +175,8 @@ class FewDescriptorsFirstContact : public testing::Test, public OriginRig {
 TEST_F(FewDescriptorsFirstContact, AHandshakeOutlastsACacheThatGrowsAndShrinks) {
   advance(400ms);
   OriginEnd& far = ends.front();
-  origin.handle_connected(*far.channel, now);
+  ASSERT_FALSE(far.is_closed());
+  origin.handle_connected(*far.channel, now, /*round_trip=*/kStep);
   limit_descriptors(2);
   advance(2 * kSlowestTick);
   ASSERT_EQ(origin.usage().connections, 2U);
@@ -184,27 +185,17 @@ TEST_F(FewDescriptorsFirstContact, AHandshakeOutlastsACacheThatGrowsAndShrinks) 
   EXPECT_FALSE(far.is_closed());
 }
 
-TEST_F(FewDescriptorsFirstContact, APortThatHasAnsweredAnotherEndpointHasTimeToAnswerThisOne) {
-  advance(kTcpRecovery + 50ms);
-  origin.handle_news(LaneId{2}, {.back_at = now, .round_trip = 400ms}, now);
-  advance(kSlowestTick);
+TEST_F(FewDescriptorsFirstContact, ALaneThatHasAnsweredADatagramHasTimeToAnswerADial) {
+  answer_datagrams(1U << 2U, 400ms);
+  const auto has_earned_one = [](const OriginEnd& end) {
+    return end.lane == 2 && !end.is_closed() && end.has_descriptor &&
+           end.channel->dial.need() == Dial::Need::usual;
+  };
+  advance(kLongestDial);
+  while (std::ranges::none_of(ends, has_earned_one) && !origin.failure()) advance(kStep);
   OriginEnd& far = lane(2);
   advance(400ms);
   EXPECT_FALSE(far.is_closed());
-}
-
-TEST_F(FewDescriptorsFirstContact, NoDialMakesWayForALaneThatAlreadyHasOne) {
-  limit_descriptors(2);
-  advance(kTcpRecovery);
-  origin.handle_news(LaneId{2}, {.back_at = now}, now);
-  advance(2 * kSlowestTick);
-  const std::size_t before = ends.size();
-  origin.handle_news(LaneId{2}, {.back_at = now}, now);
-  // Each of these tends the lanes, as the end of each dial would.
-  for (int round = 0; round < 50; ++round) origin.handle_lanes({false, false, false, true}, now);
-  origin.handle_news(LaneId{2}, {}, now);
-  run();
-  EXPECT_LE(ends.size(), before + 2);
 }
 
 /// It has one add for a peer that it has never met, and other peers have all the descriptors.
@@ -256,48 +247,22 @@ TEST_F(InLineForADescriptor, AndALivePeerIsFoundThoughOnlyItsFallbackAnswers) {
   EXPECT_THAT(succeeded(), ElementsAre(1));
 }
 
-/// Its fabric lanes connect and lead nowhere, and other endpoints keep finding those ports open.
-class FewDescriptorsAmongMuteLanes : public FewDescriptorsFirstContact {
- protected:
-  static constexpr unsigned kFallback = 3;
-  static constexpr Duration kRoundTrip = 120ms;
-
-  /// Until the fallback is dialled, or the peer has failed. The first `open` ports have news.
-  void take_turns(unsigned open) {
-    while (dials(kFallback) == 0 && !origin.failure()) {
-      for (const OriginEnd& end : ends) {
-        if (!end.is_closed() && end.has_descriptor && !end.channel->has_connected() &&
-            now - end.channel->dial.began_at() >= kRoundTrip) {
-          origin.handle_connected(*end.channel, now);
-          turns.push_back(end.lane);
-        }
-      }
-      for (std::uint8_t at = 0; at < open && now + kStep >= origin.deadline(); ++at)
-        origin.handle_news(LaneId{at}, {.back_at = now, .round_trip = kRoundTrip}, now + kStep);
-      advance(kStep);
+// Its fabric lanes connect and lead nowhere, as relays' do, and so pass no datagram either.
+TEST_F(FewDescriptorsFirstContact, AmongMuteLanesTriesTheFallbackWithTimeLeftForAHandshake) {
+  constexpr Duration kRoundTrip = 120ms;
+  const Instant due_at = now + kPeerDeadline;
+  for (; dials(3) == 0 && !origin.failure(); advance(kStep)) {
+    for (const OriginEnd& end : ends) {
+      if (!end.is_closed() && end.has_descriptor && !end.channel->has_connected() &&
+          now - end.channel->dial.began_at() >= kRoundTrip)
+        origin.handle_connected(*end.channel, now);
     }
   }
-
-  std::vector<unsigned> turns;  ///< The lanes that have connected, in order.
-};
-
-TEST_F(FewDescriptorsAmongMuteLanes, TriesTheFallbackWithTimeLeftForAHandshake) {
-  const Instant due_at = now + kPeerDeadline;
-  take_turns(3);
-  ASSERT_EQ(dials(kFallback), 1U);
+  ASSERT_EQ(dials(3), 1U);
   EXPECT_LE(now + 4 * kRoundTrip, due_at);
-  // Their news does not cut its glance short.
-  OriginEnd& glance = lane(kFallback);
-  origin.handle_news(LaneId{0}, {.back_at = now}, now);
-  origin.handle_lanes({false, false, false, true}, now);
-  run();
-  EXPECT_FALSE(glance.is_closed());
-}
-
-TEST_F(FewDescriptorsAmongMuteLanes, TriesItSecondIfItHasAnsweredAnotherEndpoint) {
-  take_turns(4);
-  EXPECT_EQ(dials(kFallback), 1U);
-  EXPECT_THAT(turns, SizeIs(1));
+  const OriginEnd& fallback = lane(3);
+  advance(kRoundTrip);
+  EXPECT_FALSE(fallback.is_closed());
 }
 
 TEST(AnOrigin, ThatWasStoppedInBothStepsOfAHandshakeDoesNotTakeThatForTheRoundTrip) {
@@ -322,7 +287,7 @@ TEST(AnOrigin, ThatWasStoppedInBothStepsOfAHandshakeDoesNotTakeThatForTheRoundTr
 }
 
 // Neither step of such a handshake tells how long its lane is.
-TEST(AnOriginWithFewDescriptors, ThatWasStoppedInItsHandshakesStillGivesDeadLanesShortTurns) {
+TEST(AnOriginWithFewDescriptors, ThatWasStoppedInItsHandshakesStillFindsALaneThatComesBack) {
   OriginRig rig;
   rig.challenged = false;
   rig.add(1);
@@ -345,15 +310,10 @@ TEST(AnOriginWithFewDescriptors, ThatWasStoppedInItsHandshakesStillGivesDeadLane
   for (std::size_t at = 0, count = rig.ends.size(); at < count; ++at) {
     if (!rig.ends[at].is_closed()) rig.kill(rig.ends[at]);
   }
-  // The fallback, which has never been reached, has the one long turn first.
-  const auto fabric_dials = [&] { return rig.dials(0) + rig.dials(1) + rig.dials(2); };
-  const Instant by = rig.now + kLongestDial + kSlowestTick;
-  for (const std::size_t count = fabric_dials(); fabric_dials() == count; rig.advance(kStep))
-    ASSERT_LT(rig.now, by);
-  ASSERT_FALSE(rig.origin.failure());
-  const std::array before{rig.dials(0), rig.dials(1), rig.dials(2), rig.dials(3)};
-  rig.advance(kTcpRecovery);
-  for (unsigned lane = 0; lane < before.size(); ++lane) EXPECT_GT(rig.dials(lane), before[lane]);
+  rig.answer_datagrams(1U << 2U);
+  const std::size_t before = rig.dials(2);
+  rig.advance(kLongestDial + kSlowestTick);
+  EXPECT_GT(rig.dials(2), before);
 }
 
 }  // namespace

@@ -163,14 +163,21 @@ TEST(FlushUnderFaults, FollowsItsOperationsThroughTwoReplacementsOfEveryLane) {
   rig.stall(0);
   rig.stall(1);
 
+  const auto carried = [&] {
+    std::uint64_t sum = 0;
+    for (const LaneSnapshot& lane : rig.from.state().lanes) sum += lane.unacknowledged_operations;
+    return sum;
+  };
   for (std::uint32_t generation = 2; generation <= 3; ++generation) {
     for (const unsigned lane : {0, 1, 2}) rig.kill(lane);
     rig.advance(3ms);
+    EXPECT_GT(carried(), 0U) << "a lane has taken the work over";
+    const auto is_replaced = [&](unsigned lane) { return rig.from.dials(lane) == generation; };
+    for (int step = 0; !std::ranges::all_of(std::array{0, 1, 2}, is_replaced); rig.advance(1ms))
+      ASSERT_LT(++step, 1500);
     const EndpointSnapshot state = rig.from.state();
-    std::uint64_t carried = 0;
-    for (const LaneSnapshot& lane : state.lanes) carried += lane.unacknowledged_operations;
     for (const unsigned lane : {0, 1, 2}) ASSERT_EQ(state.lanes[lane].generation, generation);
-    EXPECT_GT(carried, 0U);
+    EXPECT_GT(carried(), 0U);
     EXPECT_EQ(state.queued_operations, 4U);
     EXPECT_TRUE(rig.to.untouched(2));
   }

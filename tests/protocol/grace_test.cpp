@@ -10,9 +10,11 @@ constexpr unsigned kFallback = 3;
 class Grace : public testing::Test, public OriginRig {
  protected:
   Grace() {
+    answer_datagrams(1U << kFallback);
     add(1);
     send();
     advance(5ms);
+    answer_datagrams({});
   }
 };
 

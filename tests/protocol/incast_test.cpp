@@ -304,6 +304,7 @@ TEST_F(Resting, DoesNotKeepWorkFromTheFallbackWhenTheFabricDies) {
   pacing_delay_ms = 8000;
   report(0);
   challenged = false;
+  answer_datagrams(1U << 3U);
   advance(kLapse + kLongestDoubt + kSlowestTick);
   pacing_delay_ms = 0;
   OriginEnd& fallback = lane(3);

@@ -21,6 +21,7 @@ class Jam : public testing::Test, public OriginRig {
     origin.fence();
     put_block(1, 'b');
     send();
+    answer_datagrams(1U << kFallback);
     advance(5ms);
     lane(kFallback).take();
     tell(kFallback, forge::welcome());

@@ -94,6 +94,8 @@ TEST_F(Lanes, OrphansLeaveBeforeNewWork) {
 TEST_F(Lanes, ALostLaneIsRedialledAtOnceWithItsNextGenerationAndThenAfterABackOff) {
   add(1);
   send();
+  advance(Tuning{}.probe_after);
+  tell(0, forge::report(1_s, {0, 0, 0}));
   kill(lane(2));
   EXPECT_EQ(lane(2).take().hellos.at(0).generation, Generation{2});
   kill(lane(2));
@@ -106,6 +108,8 @@ TEST_F(Lanes, TheFallbackCarriesWorkOnlyWhileNoFabricLaneDoes) {
   add(1);
   send();
   for (const unsigned index : {0, 1, 2}) kill(lane(index));
+  answer_datagrams(1U << kFallback);
+  advance(5ms);
   tell(kFallback, forge::welcome());
   EXPECT_THAT(lane(kFallback).take().sequences(), ElementsAre(1));
   tell(1, forge::welcome());
@@ -155,9 +159,11 @@ class Stuck : public Lanes {
   bool silence_last_lane(std::uint32_t quiet_us = kLongQuietUs) {
     return report_last_lane_until(quiet_us, [&] { return state_of(2) == LaneState::silent; });
   }
-  OriginEnd& await_replacement() {
-    for (int step = 0; step < 200 && dials(2) == 1; ++step) advance(1ms);
-    return lane(2);
+  OriginEnd& await_replacement(unsigned index = 2, Duration within = 200ms) {
+    answer_datagrams(1U << index);
+    for (int step = 0; step < within / 1ms && dials(index) == 1; ++step) advance(1ms);
+    answer_datagrams({});
+    return lane(index);
   }
 
   OriginEnd& witness = lane(0);
@@ -276,7 +282,7 @@ TEST_F(Stuck, UnlessTheOldConnectionHasEndedAtTheTarget) {
 TEST_F(Stuck, TheEndpointFailsWhenNothingHasAnsweredForTwoSeconds) {
   advance(1s);
   tell(witness, forge::report(3_s, {0, 0, 0}));
-  advance(2s - 100us);
+  advance(2s + kLastAnswer - 100us);
   EXPECT_THAT(outcomes(), IsEmpty());
   advance(100us);
   EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_failed));
@@ -294,9 +300,10 @@ TEST_F(Stuck, AnAnswerThatWaitsInOurOwnSocketIsAnAnswer) {
 }
 
 TEST_F(Stuck, TheBytesOfAHandshakeAreNot) {
-  advance(2s - 2ms);
-  now = origin.deadline() + 2ms;
-  origin.handle_timeout(now, {}, [](const OriginChannel& channel) { return !channel.is_up(); });
+  advance(2s + kLastAnswer - 2ms);
+  now += 2ms;
+  std::ignore = watch.poll(now);
+  origin.heed_watch(now, [](const OriginChannel& channel) { return !channel.is_up(); });
   EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_failed));
 }
 
@@ -307,7 +314,7 @@ TEST_F(Stuck, PartsOfAChunkThatKeepComingAreAnAnswer) {
     suspect.trickled = true;
     run(&suspect);
   }
-  advance(2s - 100us);
+  advance(2s + kLastAnswer - 100us);
   EXPECT_THAT(outcomes(), IsEmpty());
   advance(100us);
   EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_failed));
@@ -315,17 +322,17 @@ TEST_F(Stuck, PartsOfAChunkThatKeepComingAreAnAnswer) {
 
 TEST_F(Stuck, PartOfAChunkAheadOfTheWelcomeIsNot) {
   advance(1s);
-  OriginEnd& rival = lane(2);
-  ASSERT_NE(&rival, &suspect);
+  OriginEnd& rival = ends.back();
+  ASSERT_EQ(rival.channel->state, OriginChannel::State::greeting);
   rival.trickled = true;
   run(&rival);
-  advance(1s);
+  advance(1s + kLastAnswer);
   EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_failed));
 }
 
 TEST_F(Stuck, ARivalThatWinsLateSendsAProbeAheadOfItsWork) {
   advance(1s);
-  OriginEnd& rival = lane(0);
+  OriginEnd& rival = await_replacement(0, 750ms);  // The lanes are asked in turn by then.
   rival.take();
   tell(rival, forge::welcome());
   EXPECT_THAT(rival.take().types, ElementsAre(wire::FrameType::probe));
@@ -364,9 +371,10 @@ class Overloaded : public testing::Test, public OriginRig {
     send();
   }
 
-  void run_late_for(Duration time, Duration lag) {
+  void run_late_for(Duration time, Duration late) {
     for (const Instant until = now + time; now < until && origin.deadline() != kNever;) {
-      now = origin.deadline() + lag;
+      now = origin.deadline() + late;
+      keep_watch();
       origin.handle_timeout(now);
       run();
     }
@@ -382,8 +390,6 @@ TEST_F(Overloaded, ANodeThatIsBehindDialsNoRivalsAndTheFallbackOnlyAfterTheLonge
   EXPECT_TRUE(origin.is_overdue(now));
   ASSERT_LT(now - began, kLongestDoubt);
   EXPECT_EQ(dials(kFallback), 0U);
-  run_late_for(began + kLongestDoubt - now, 15ms);
-  EXPECT_EQ(dials(kFallback), 1U);
   run_late_for(began + 400ms - now, 15ms);
   EXPECT_EQ(dials(0), 1U);
   EXPECT_EQ(dials(kFallback), 1U);
@@ -393,55 +399,23 @@ TEST_F(Overloaded, AnEndpointThatIsStillDiallingIsInDoubtFromTheStart) {
   EXPECT_TRUE(origin.is_in_doubt(now));
 }
 
-TEST_F(Overloaded, ItStillDialsOftenAsTheDeadlineNears) {
-  run_late_for(1400ms, 19ms);
-  const std::size_t before = dials(0);
-  run_late_for(500ms, 19ms);
-  EXPECT_GE(dials(0), before + 3);
-}
-
-TEST_F(Overloaded, IfItIsStarvedItHasTwoDozenMoreTurnsToAskAndNoMore) {
-  run_late_for(kPeerDeadline + 22 * 50ms, 50ms);
-  EXPECT_THAT(outcomes(), IsEmpty());
-  run_late_for(500ms, 50ms);
-  EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_failed));
-}
-
-TEST_F(Overloaded, AndALongStopAfterThoseIsStillExcused) {
-  run_late_for(kPeerDeadline + 500ms, 50ms);
+TEST_F(Overloaded, ALongStopIsExcused) {
+  run_late_for(1500ms, 15ms);
   run_late_for(1ms, 10s);
   run_late_for(300ms, 0ms);
   EXPECT_THAT(outcomes(), IsEmpty());
 }
 
-TEST_F(Overloaded, ADialKeepsItsPlaceInThePeersQueueForAsLongAsTheEndpointWaits) {
-  challenged = false;
-  origin.reset({});
-  send();
-  const OriginEnd& first = lane(0);
-  run_late_for(3s, 50ms);
-  EXPECT_FALSE(first.is_closed());
-}
-
 TEST_F(Overloaded, TimeThatWentOnItsOwnWorkDoesCount) {
   const Instant began = now;
-  while (origin.deadline() != kNever) {
-    now = origin.deadline() + 150ms;
-    origin.handle_timeout(now, 145ms);
-    run();
+  challenged = false;
+  for (; origin.deadline() != kNever; run()) {
+    now += 1ms;
+    keep_watch();
+    if (now - 150ms >= origin.deadline()) origin.handle_timeout(now, 145ms);
   }
   EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_failed));
-  EXPECT_LE(now - began, kPeerDeadline + 150ms);
-}
-
-TEST_F(Overloaded, AHandshakeThatHasBegunOutlivesAConnectionThatIsLongMute) {
-  run_late_for(1300ms, 0ms);
-  EXPECT_TRUE(ends.front().is_closed());
-  // It has outlived the dial after its own, which an unanswered rival does not.
-  const auto& older = *std::ranges::find_if(
-      ends, [](const OriginEnd& end) { return end.lane == 0 && !end.is_closed(); });
-  run_late_for(450ms, 0ms);
-  EXPECT_FALSE(older.is_closed());
+  EXPECT_LE(now - began, kPeerDeadline + kLastAnswer + 150ms);
 }
 
 class EarlyReissue : public testing::Test, public PairRig {

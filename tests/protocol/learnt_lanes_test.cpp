@@ -37,7 +37,9 @@ TEST_F(LearntLanes, OneThatIsGoneGivesUpItsWorkAndIsNotDialledUntilItReturns) {
   EXPECT_THAT(state().lanes, SizeIs(2));
 
   origin.handle_lanes({false, false, false}, now);
-  run();
+  answer_datagrams(1U << 2U);
+  for (int step = 0; step < 500 && dials(2) == 1; ++step) advance(1ms);
+  ASSERT_FALSE(lane(2).is_closed());
   EXPECT_EQ(lane(2).channel->generation, Generation{2}) << "or the target would refuse it";
 }
 

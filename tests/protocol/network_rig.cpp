@@ -6,9 +6,18 @@ namespace stile::protocol {
 
 NetworkRig::NetworkRig(Duration delay, const Tuning& tuning) : from(tuning), to(tuning) {
   for (Link& link : links) link.delay = delay;
+  carry_datagrams();
   from.origin.reset({});
   from.send();
   drain();
+}
+
+void NetworkRig::carry_datagrams() {
+  from.echo = [this](unsigned lane) -> std::optional<Duration> {
+    const Link& link = links.at(lane);
+    if (link.stalled || link.mute || to.asleep) return std::nullopt;
+    return 2 * link.delay + kStep;
+  };
 }
 
 void NetworkRig::advance(Duration time) {

@@ -35,6 +35,7 @@ class NetworkRig {
   /// No lane has been dialled.
   NetworkRig(Unmet, Duration delay) : from(miniature()), to(miniature()) {
     for (Link& link : links) link.delay = delay;
+    carry_datagrams();
   }
 
   void advance(Duration time);
@@ -66,6 +67,7 @@ class NetworkRig {
     Flying back;
   };
 
+  void carry_datagrams();
   void carry_out(OriginEnd& near, Connection& connection);
   void carry_back(OriginEnd& near, Connection& connection);
   void put_on_link(Buffer& written, Rate rate, Duration delay, Flying& flying) const;

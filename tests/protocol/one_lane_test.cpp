@@ -39,25 +39,26 @@ TEST_F(OneLaneFirst, AndSoDoesSteadyUse) {
   EXPECT_THAT(from.ends, SizeIs(3));
 }
 
-TEST_F(OneLaneFirst, IfItIsRefusedTheOthersAreDialledAtOnce) {
+TEST_F(OneLaneFirst, IfItIsRefusedAnotherIsDialledAtOnce) {
   from.add(++handoffs);
   from.send();
   from.kill(from.ends.front());
-  for (unsigned index = 0; index < 3; ++index) EXPECT_FALSE(from.lane(index).is_closed());
+  ASSERT_THAT(from.ends, SizeIs(2));
+  EXPECT_NE(from.ends[1].lane, from.ends[0].lane);
 }
 
-TEST_F(OneLaneFirst, IfItIsDarkAColdPeerIsReachedAMillisecondLater) {
+TEST_F(OneLaneFirst, IfItIsDarkAColdPeerIsReachedInFiveMilliseconds) {
   from.add(++handoffs);
   from.send();
   first_link().stalled = true;
-  EXPECT_LT(drain(), 2ms);
+  EXPECT_LT(drain(), 5ms);
   EXPECT_EQ(to.counter(), 1U);
 }
 
-TEST_F(OneLaneFirst, IfItFallsSilentTheWorkMovesWithNoFurtherTick) {
+TEST_F(OneLaneFirst, IfItFallsSilentTheWorkMovesAsSoon) {
   add();
   first_link().stalled = true;
-  EXPECT_LT(add(), 3ms);
+  EXPECT_LT(add(), 6ms);
   first_link().stalled = false;
   advance(10ms);
   EXPECT_EQ(to.counter(), 2U);
@@ -82,7 +83,7 @@ class AmongManyDeadPeers : public testing::Test, public OriginRig {
 };
 
 TEST_F(AmongManyDeadPeers, OneThatRefusesIsSeldomDialledAndFailsOnTime) {
-  refuse_for(kPeerDeadline - kStep);
+  refuse_for(kPeerDeadline + kLastAnswer - kStep);
   EXPECT_FALSE(origin.failure());
   refuse_for(kStep);
   EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_failed));
@@ -97,7 +98,7 @@ TEST_F(AmongManyDeadPeers, AShortOutageStaysShort) {
 }
 
 TEST_F(AmongManyDeadPeers, EachLaneIsStillTriedOftenAndAtTheLastMoment) {
-  for (const Duration time : {300ms, 420ms, 420ms, 420ms, 430ms, 10ms}) {
+  for (const Duration time : {300ms, 420ms, 420ms, 420ms, 440ms}) {
     const std::array before{dials(0), dials(1), dials(2), dials(3)};
     refuse_for(time);
     for (unsigned index = 0; index < 4; ++index) EXPECT_GT(dials(index), before.at(index));

@@ -69,18 +69,18 @@ TEST_F(OriginWelcome, ItAcknowledgesAResetWhoseHelloBeginsANewEra) {
 
 TEST_F(OriginWelcome, AResetThatGetsNoneDoesNotReportAnEarlierRestartAgain) {
   origin.set_successor_answered(true);
-  advance(2s);
+  advance(2s + kLastAnswer);
   EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_restarted));
   origin.reset(Tag{2});
   send();
-  advance(2s);
+  advance(2s + kLastAnswer);
   EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_restarted, Errc::peer_failed));
 }
 
 TEST_F(OriginWelcome, ItIsNotAnAnswerThatPutsOffTheDeadline) {
   advance(1s);
   tell(0, forge::welcome());
-  advance(1s);
+  advance(1s + kLastAnswer);
   EXPECT_THAT(outcomes(), ElementsAre(Errc::peer_failed));
 }
 

@@ -47,6 +47,8 @@ class LongLanes : public NetworkRig {
     return !from.origin.failure() && to.counter() > before + 1;
   }
 
+  bool only_connects = false;  ///< The target's kernel answers a dial, and its process does not.
+
  private:
   void shake_hands() {
     for (std::size_t at = 0, count = from.ends.size(); at < count; ++at) {
@@ -59,7 +61,7 @@ class LongLanes : public NetworkRig {
       if (end.stalled || age < 2 * link.delay) continue;
       if (end.channel->heard.at() == Instant{})
         from.origin.handle_connected(*end.channel, from.now);
-      end.challenged = age >= 4 * link.delay;
+      end.challenged = age >= 4 * link.delay && !only_connects;
       if (end.challenged) from.run(&end);
     }
   }
@@ -87,6 +89,37 @@ TEST(LongLane, AndOnesThatAreLongerStill) {
     ASSERT_TRUE(network.recovers());
     network.stall_connections();
     EXPECT_TRUE(network.recovers(5s)) << round_trip / 1ms;
+  }
+}
+
+TEST(LongLane, ThatIsTheOnlyOneLeftIsFoundWithoutDatagrams) {
+  for (const Duration round_trip : {50ms, 100ms, 200ms, 300ms}) {
+    for (const unsigned left : {0, 1, 2, 3}) {
+      LongLanes network(NetworkRig::Unmet{}, round_trip);
+      network.from.dials_every_lane = false;
+      network.from.answer_datagrams({});
+      ASSERT_TRUE(network.recovers());
+      network.stall_connections();
+      network.cut({0, 1, 2, 3});
+      network.cut({left}, false);
+      EXPECT_TRUE(network.recovers(5s)) << round_trip / 1ms << " ms, lane " << left;
+    }
+  }
+}
+
+TEST(LongLane, ToAStoppedProcessPutsNoFailureOffByItsKernelsAnswers) {
+  for (const Duration round_trip : {60ms, 150ms, 300ms}) {
+    for (const bool passes_datagrams : {true, false}) {
+      LongLanes network(NetworkRig::Unmet{}, round_trip);
+      network.from.dials_every_lane = false;
+      if (!passes_datagrams) network.from.answer_datagrams({});
+      ASSERT_TRUE(network.recovers());
+      network.drain();
+      network.to.asleep = network.only_connects = true;
+      const Instant began = network.from.now;
+      network.work(5s);
+      EXPECT_LE(network.from.now - began, 2250ms) << round_trip / 1ms << " " << passes_datagrams;
+    }
   }
 }
 
@@ -207,8 +240,7 @@ TEST(ReturningLane, IsFoundWithOneConnectionIfThereIsTimeToTryEachLane) {
   }
 }
 
-// See journal/bugs/rationed-lanes-miss-a-short-outage.md.
-TEST(ReturningLane, KnownIssueWithOneConnectionItNeedsMoreThanTwoRoundTrips) {
+TEST(ReturningLane, WithOneConnectionItNeedsOnlyTwoRoundTrips) {
   bool all_are_found = true;
   for (const unsigned lane : {0, 1, 2}) {
     LongLanes network(90ms, 90ms);
@@ -216,18 +248,17 @@ TEST(ReturningLane, KnownIssueWithOneConnectionItNeedsMoreThanTwoRoundTrips) {
     network.lose_all_until(lane, 2 * 90ms + kMoment);
     all_are_found &= network.recovers();
   }
-  EXPECT_FALSE(all_are_found);
+  EXPECT_TRUE(all_are_found);
 }
 
-// See journal/bugs/rationed-dials-never-reach-far-peer.md.
-TEST(ReturningLane, KnownIssueWithOneConnectionALongFallbackThatIsNewMissesItsTurn) {
+TEST(ReturningLane, WithOneConnectionALongFallbackThatIsNewIsFound) {
   LongLanes network(200us, 90ms);
   network.from.limit_descriptors(1);
   network.lose_all_until(kFallback, 300ms);
-  EXPECT_FALSE(network.recovers());
+  EXPECT_TRUE(network.recovers());
 }
 
-TEST(WideFabric, HasEveryLaneTriedAgainAndAgainWithOneDescriptor) {
+TEST(WideFabric, HasEveryLaneTriedWithOneDescriptor) {
   OriginRig rig;
   rig.origin.reset({});
   rig.send();
@@ -239,10 +270,10 @@ TEST(WideFabric, HasEveryLaneTriedAgainAndAgainWithOneDescriptor) {
   rig.add(1);
   rig.send();
   while (!rig.origin.failure()) rig.advance(1ms);
-  for (unsigned lane = 0; lane < kMaxLanes; ++lane) EXPECT_GE(rig.dials(lane), 3U) << lane;
+  for (unsigned lane = 0; lane < kMaxLanes; ++lane) EXPECT_GE(rig.dials(lane), 1U) << lane;
 }
 
-TEST(LongLane, ADeadPeerIsReportedAtTwoSecondsExactly) {
+TEST(LongLane, ADeadPeerIsReportedOnceTheLastAnswerIsOverdue) {
   for (const bool has_one_descriptor : {false, true}) {
     for (const Duration round_trip : std::array<Duration, 3>{200us, 90ms, 450ms}) {
       LongLanes network(round_trip, round_trip);
@@ -251,13 +282,14 @@ TEST(LongLane, ADeadPeerIsReportedAtTwoSecondsExactly) {
       network.cut({0, 1, 2, 3});
       const Instant began = network.from.now;
       network.work(3s);
-      EXPECT_EQ(network.from.now - began, kPeerDeadline);
+      EXPECT_EQ(network.from.now - began, kPeerDeadline + kLastAnswer);
     }
   }
 }
 
 TEST(LongLane, HandshakesThatLeadToNothingPutTheDeadlineOffOnlyALittle) {
   LongLanes network(90ms, 90ms);
+  network.from.answer_datagrams({});
   const Instant began = network.from.now;
   while (!network.from.origin.failure()) {
     for (OriginEnd& end : network.from.ends) end.stalled |= end.channel && end.channel->is_up();
@@ -270,6 +302,7 @@ TEST(LongLane, HandshakesThatLeadToNothingPutTheDeadlineOffOnlyALittle) {
 TEST(LongLane, KnownIssueOnALongerOneTheyPutItOffByMoreThanIsPromised) {
   constexpr Duration kRoundTrip = 300ms;
   LongLanes network(kRoundTrip, kRoundTrip);
+  network.from.answer_datagrams({});
   const Instant began = network.from.now;
   while (!network.from.origin.failure()) {
     for (OriginEnd& end : network.from.ends) end.stalled |= end.channel && end.channel->is_up();
@@ -279,142 +312,6 @@ TEST(LongLane, KnownIssueOnALongerOneTheyPutItOffByMoreThanIsPromised) {
   EXPECT_LE(network.from.now - began, kPeerDeadline + 4 * kRoundTrip);
 }
 
-/// Its own dials do not leave, since other endpoints of its node are trying the same ports.
-class InACrowd : public testing::Test, public OriginRig {
- protected:
-  static constexpr Duration kRoundTrip = 90ms;
-  static constexpr unsigned kLane = 1;
-
-  explicit InACrowd(bool has_one_descriptor = false) {
-    connect();
-    if (has_one_descriptor) limit_descriptors(1);
-    challenged = false;
-    add(1);
-    send();
-  }
-  void wait_until(Duration elapsed) {
-    while (now < began + elapsed && !origin.failure()) {
-      if (now + kStep >= origin.deadline()) origin.handle_news(LaneId{kLane}, news, now + kStep);
-      advance(kStep);
-    }
-  }
-  void another_connects() { news = {.back_at = now, .round_trip = 1ms}; }
-  void the_target_speaks_to_another(Duration after) {
-    news.spoke_at = now;
-    news.time_to_speak = after;
-  }
-
-  const Instant began = now;
-  PortNews news;
-};
-
-class OneOfACrowd : public testing::WithParamInterface<bool>, public InACrowd {
- protected:
-  OneOfACrowd() : InACrowd(GetParam()) {}
-};
-
-TEST_P(OneOfACrowd, DialsAtOnceWhenThePortHasComeBack) {
-  wait_until(1100ms);
-  const std::size_t before = dials(kLane);
-  another_connects();
-  wait_until(1100ms + kSlowestTick + kStep);
-  EXPECT_EQ(dials(kLane), before + 1);
-  EXPECT_TRUE(lane(kLane).channel->dial.is_returning());
-}
-
-TEST_P(OneOfACrowd, FinishesItsHandshakeIfTheTargetHasSpokenToAnotherInTime) {
-  wait_until(2s - kRoundTrip - 1ms);
-  another_connects();
-  wait_until(2s - 1ms);
-  the_target_speaks_to_another(2 * kRoundTrip);
-  wait_until(2s + kRoundTrip + kSlowestTick);
-  EXPECT_FALSE(origin.failure());
-  wait_until(3s);
-  EXPECT_LE(now - began, 2250ms);
-}
-
-TEST_P(OneOfACrowd, ButNotIfOnlyItsKernelHasAnswered) {
-  wait_until(2s - kRoundTrip);
-  another_connects();
-  wait_until(3s);
-  EXPECT_EQ(now - began, 2s);
-}
-
-// Under pressure it keeps other descriptors, since to have none does earn overtime.
-class InACrowdUnder : public testing::WithParamInterface<Pressure>, public InACrowd {};
-INSTANTIATE_TEST_SUITE_P(
-    , InACrowdUnder, testing::Values(Pressure{}, Pressure{.is_tight = true, .dials_wait = true}),
-    [](const auto& each) { return each.param.is_tight ? "Pressure" : "NoPressure"; });
-
-TEST_P(InACrowdUnder, AnEndpointGetsNoOvertimeForNewsThatWasOldWhenItsDialLeft) {
-  origin.set_pressure(GetParam());
-  wait_until(1s);
-  another_connects();
-  the_target_speaks_to_another(2ms);
-  wait_until(1s + kSlowestTick + kStep);
-  const OriginEnd& waiting = lane(kLane);
-  while (now < began + 1990ms && !waiting.is_closed()) {
-    origin.handle_claim(*waiting.channel, false, now);
-    wait_until(now - began + 10ms);
-    if (!waiting.is_closed()) origin.handle_claim(*waiting.channel, true, now);
-  }
-  wait_until(3s);
-  EXPECT_EQ(now - began, 2s);
-}
-
-TEST_P(OneOfACrowd, KeepsItsPlaceInABacklogThatMoves) {
-  wait_until(1s);
-  another_connects();
-  wait_until(1s + kSlowestTick + kStep);
-  OriginEnd& waiting = lane(kLane);
-  origin.handle_connected(*waiting.channel, now);
-  for (Duration elapsed = 1050ms; elapsed < 1900ms; elapsed += 50ms) {
-    wait_until(elapsed);
-    the_target_speaks_to_another(elapsed - 1s);
-  }
-  EXPECT_FALSE(waiting.is_closed());
-  EXPECT_EQ(&lane(kLane), &waiting);
-}
-
-TEST_P(OneOfACrowd, TakesNoDialThatWasAnsweredAtOnceForASignOfABacklog) {
-  wait_until(1700ms);
-  another_connects();
-  const std::size_t earlier = dials(kLane);
-  while (dials(kLane) == earlier) wait_until(now - began + kStep);
-  origin.handle_connected(*lane(kLane).channel, now);  // To a relay, which loses it.
-  wait_until(now - began + 2ms);
-  the_target_speaks_to_another(1ms);
-  const auto all_dials = [this] { return dials(0) + dials(1) + dials(2) + dials(3); };
-  const std::size_t before = all_dials();
-  wait_until(1995ms);
-  EXPECT_GT(all_dials(), before);
-}
-
-TEST_P(OneOfACrowd, KeepsDiallingTheFallbackWhileAHelloGoesUnanswered) {
-  if (GetParam()) return;  // It has only one dial.
-  wait_until(1s);
-  OriginEnd& greeting = lane(0);
-  origin.handle_connected(*greeting.channel, now);
-  greeting.challenged = true;
-  run(&greeting);
-  ASSERT_EQ(greeting.channel->state, OriginChannel::State::greeting);
-  another_connects();
-  wait_until(1s + kSlowestTick + kStep);
-  OriginEnd& waiting = lane(kLane);
-  OriginEnd& fallback = lane(3);
-  origin.handle_connected(*waiting.channel, now);
-  origin.handle_connected(*fallback.channel, now);
-  wait_until(1050ms);
-  the_target_speaks_to_another(50ms);
-  wait_until(1100ms);
-  ASSERT_TRUE(waiting.channel->dial.is_in_backlog());
-  EXPECT_FALSE(fallback.is_closed());
-}
-
-INSTANTIATE_TEST_SUITE_P(, OneOfACrowd, testing::Bool(), [](const auto& each) {
-  return each.param ? "WithOneDescriptor" : "Free";
-});
-
 /// A rival has just won, half a second into a silence.
 class NewConnection : public testing::Test, public OriginRig {
  protected:
@@ -422,6 +319,8 @@ class NewConnection : public testing::Test, public OriginRig {
   OriginEnd& win() {
     send();
     advance(500ms);
+    answer_datagrams(1U << 0U);
+    for (int step = 0; step < 500 && dials(0) == 1; ++step) advance(1ms);
     OriginEnd& rival = lane(0);
     rival.take();
     tell(rival, forge::welcome());

@@ -31,8 +31,28 @@ void make(std::span<const Copy> copies) {
 
 }  // namespace
 
-OriginRig::OriginRig(const Tuning& tuning)
-    : settings(tuning), origin(EndpointId{1}, {false, false, false, true}, settings, debts) {}
+OriginRig::OriginRig(const Tuning& tuning, Watch* shared)
+    : settings(tuning),
+      watch(shared != nullptr ? *shared : own_watch),
+      origin(EndpointId{1}, {false, false, false, true}, settings, debts) {
+  origin.turn_to(watch, 0, {}, now);
+}
+
+void OriginRig::answer_datagrams(Watch::Lanes on_lanes, Duration round_trip) {
+  echo = [=](unsigned lane) { return on_lanes[lane] ? std::optional(round_trip) : std::nullopt; };
+}
+
+void OriginRig::keep_watch() {
+  while (!answers_.empty() && answers_.begin()->first <= now)
+    watch.handle_answer(answers_.extract(answers_.begin()).mapped(), now);
+  const Watch::Lanes asked = now >= watch.deadline() ? watch.poll(now) : Watch::Lanes();
+  questions += asked.count();
+  for (unsigned lane = 0; asked.any() && lane < kMaxLanes; ++lane) {
+    if (const auto trip = asked[lane] ? echo(lane) : std::nullopt)
+      answers_.emplace(now + *trip, Watch::Answer{lane, answerer, now, lag});
+  }
+  origin.heed_watch(now);
+}
 
 void OriginRig::connect() {
   origin.reset({});
@@ -100,6 +120,7 @@ void OriginRig::kill(OriginEnd& end) {
 void OriginRig::advance(Duration time) {
   for (const Instant until = now + time; now < until;) {
     now += kStep;
+    keep_watch();
     origin.handle_timeout(now);
     run();
   }
@@ -155,15 +176,15 @@ Pressure OriginRig::pressure() const {
   };
   const bool is_full = descriptors_ && descriptors_in_use() >= *descriptors_;
   const bool dials_wait = is_full && std::ranges::any_of(ends, is_queued);
-  return {.one_lane = descriptors_.has_value(),
-          .is_tight = is_full,
-          .dials_wait = dials_wait,
-          .is_full = dials_wait,
-          .defers = defers};
+  return {.one_lane = descriptors_.has_value(), .dials_wait = dials_wait, .is_full = dials_wait};
 }
 
 bool OriginRig::claim(OriginEnd& end) {
-  if (end.has_descriptor || !descriptors_) return end.has_descriptor = true;
+  if (end.has_descriptor) return true;
+  if (!descriptors_) {
+    origin.handle_claim(*end.channel, end.has_descriptor = true, now);
+    return !end.channel->is_closed();
+  }
   end.has_descriptor = origin.may_claim(*end.channel) && descriptors_in_use() < *descriptors_;
   origin.handle_claim(*end.channel, end.has_descriptor, now);
   origin.set_pressure(pressure());

@@ -56,7 +56,8 @@ using TargetEnd = End<TargetChannel>;
 class OriginRig {
  public:
   /// Three fabric lanes and a fallback, none dialled yet.
-  explicit OriginRig(const Tuning& tuning = small_pieces());
+  /// It has a watch of its own, unless it is given one that outlives it.
+  explicit OriginRig(const Tuning& tuning = small_pieces(), Watch* shared = nullptr);
   /// Brings the fabric lanes up without using a sequence number.
   void connect();
 
@@ -73,6 +74,8 @@ class OriginRig {
   void tell(unsigned on_lane, const Buffer& bytes) { tell(lane(on_lane), bytes); }
   void kill(OriginEnd& end);
   void advance(Duration time);
+  /// What the lookout does, and the endpoint when that wakes it. advance() calls this.
+  void keep_watch();
   /// Serves this end, and then whichever are woken, a write each in turn.
   void run(OriginEnd* first = nullptr);
   void end_copy(OriginEnd& end);
@@ -92,6 +95,9 @@ class OriginRig {
 
   const Tuning settings;
   Debts debts;
+  QuestionBudget own_budget;
+  Watch own_watch{kMaxLanes, own_budget};
+  Watch& watch;
   Origin origin;
   Instant now = Instant{} + 1h;
   std::deque<OriginEnd> ends;  ///< In the order dialled.
@@ -101,7 +107,14 @@ class OriginRig {
   /// The node has only so many for this endpoint, which then keeps to one lane.
   void limit_descriptors(std::size_t count);
   [[nodiscard]] Pressure pressure() const;
-  bool defers = false;  ///< As in Pressure.
+  /// How long a datagram that is sent now takes to come back by that lane. At first none does.
+  std::function<std::optional<Duration>(unsigned lane)> echo = [](unsigned) {
+    return std::nullopt;
+  };
+  void answer_datagrams(Watch::Lanes on_lanes, Duration round_trip = kStep);
+  Incarnation answerer = kIncarnation;
+  Duration lag{};  ///< As it says.
+  std::size_t questions = 0;
 
  private:
   static Request atomic(std::uint64_t tag);
@@ -111,6 +124,7 @@ class OriginRig {
   void read(OriginEnd& end);
 
   std::optional<std::size_t> descriptors_;
+  std::multimap<Instant, Watch::Answer> answers_;
 };
 
 class TargetRig : Regions, StagingBudget, Sockets, BootClock {

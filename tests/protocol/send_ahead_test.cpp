@@ -278,7 +278,8 @@ TEST_F(SendAhead, AConnectionThatReplacesAMuteOneCarriesNothingAheadOfItsFlush) 
   origin.fence();
   put_block(3, 'b');
   send();
-  advance(kAskAgain + kSlowestTick + 2ms);
+  answer_datagrams(1U << 0U);
+  for (int step = 0; step < 200 && dials(0) == 1; ++step) advance(1ms);
   ASSERT_EQ(dials(0), 2U);
   take_sent();
   tell(0, forge::welcome());

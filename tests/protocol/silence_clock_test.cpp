@@ -32,10 +32,10 @@ class Silence : public testing::Test, public OriginRig {
     end.trickled = true;
     run(&end);
   }
-  /// Counted from when the add was issued.
+  /// When the two seconds ended, counted from when the add was issued.
   Duration fails_after() {
     while (!origin.failure()) advance(kStep);
-    return now - began;
+    return now - kLastAnswer - began;
   }
 
   const Instant began = now;
@@ -105,23 +105,6 @@ TEST_F(Silence, NorByPartOfAChunkOnEachLaneInTurn) {
     trickle(ends.at(index));
   }
   EXPECT_LE(fails_after(), 2250ms);
-}
-
-TEST_F(Silence, IsNotPutOffByTheRedialOfALaneThatHadBeenAsked) {
-  trickle(first());
-  const Duration answered = now - began;
-  advance(kLapse - 1ms);
-  now += 10ms;  // The loss is seen before the next tick.
-  for (unsigned at = 0; at < 3; ++at) {
-    OriginChannel& lost = *std::exchange(ends.at(at).channel, nullptr);
-    origin.handle_closed(lost, now);
-  }
-  while (OriginChannel* const dial = origin.poll_wakeup()) {
-    if (dial->driver != nullptr) continue;
-    dial->dial.await_thread();
-    origin.handle_dialling(*dial, now);
-  }
-  EXPECT_EQ(origin.silent_since() - began, answered);
 }
 
 TEST_F(Silence, IsEndedByProgressHoweverLateThatIs) {
@@ -237,98 +220,6 @@ TEST_F(Silence, IsEndedByAnAnswerThatIsOldOnlyBecauseWeWereSlowToReadIt) {
   EXPECT_EQ(fails_after(), read + 2s);
 }
 
-/// The thread is busy with others from 1.8 s on, and they find that the first lane has come back.
-class LateReturn : public Silence {
- protected:
-  LateReturn() {
-    advance(1790ms);
-    tick_after(600ms);
-  }
-  void tick_after(Duration busy) {
-    now += busy;
-    origin.handle_news(LaneId{0}, {.back_at = now - 1ms, .spoke_at = now}, now);
-    origin.handle_timeout(now, busy);
-    const std::size_t known = ends.size();
-    run();
-    for (std::size_t at = known; at < ends.size(); ++at) ends[at].channel->dial.await_thread();
-  }
-  void dial_all() {
-    for (OriginEnd& end : ends) {
-      if (!end.is_closed() && end.channel->dial.awaits_thread())
-        origin.handle_dialling(*end.channel, now);
-    }
-  }
-};
-
-TEST_F(LateReturn, LeavesTimeForAHandshakeOnceOurOwnDialHasLeft) {
-  for (int tick = 0; tick < 20; ++tick) tick_after(kSlowestTick);
-  ASSERT_FALSE(origin.failure());
-  dial_all();
-  const Duration dialled = now - began;
-  EXPECT_EQ(fails_after(), dialled + kUsualOvertime);
-}
-
-TEST_F(LateReturn, WhichOneThatIsHeldBackHasNot) {
-  for (OriginEnd& end : ends) {
-    if (!end.is_closed() && end.channel->dial.awaits_thread())
-      origin.handle_dialling(*end.channel, now, /*held_back=*/true);
-  }
-  dial_all();
-  tick_after(600ms);
-  EXPECT_FALSE(origin.failure());
-}
-
-// Others may get through where we never do.
-TEST_F(LateReturn, IsExcusedOnlyOnce) {
-  dial_all();
-  tick_after(600ms);
-  EXPECT_TRUE(origin.failure());
-}
-
-/// Its timer runs on time, but its connections wait for their thread.
-class OwnDelay : public testing::Test, public OriginRig {
- protected:
-  OwnDelay() {
-    connect();
-    challenged = false;
-  }
-  /// Returns how long after the first write the endpoint fails.
-  Duration fails_after_waiting_to_write(Duration wait) {
-    origin.handle_issued(now);
-    for (const Instant until = now + wait; now < until && !origin.failure();) {
-      now += kStep;
-      origin.handle_timeout(now);
-    }
-    const Instant asked = now;
-    run();
-    while (!origin.failure()) advance(kStep);
-    return now - asked;
-  }
-};
-
-TEST_F(OwnDelay, InAskingIsNotHeldAgainstThePeer) {
-  add(1);
-  EXPECT_GE(fails_after_waiting_to_write(2500ms), 2s - kLapse);
-}
-
-TEST_F(OwnDelay, NorIsItAfterProgress) {
-  add(1);
-  send();
-  add(2);
-  origin.handle_issued(now);
-  const Buffer ack = forge::ack(2_s);
-  std::ranges::copy(ack, origin.begin_read(*lane(0).channel).begin());
-  origin.end_read(*lane(0).channel, ack.size(), now);
-  EXPECT_GE(fails_after_waiting_to_write(700ms), 2s - kLapse);
-}
-
-TEST_F(OwnDelay, IsNoExcuseWhileAnEarlierQuestionIsUnanswered) {
-  add(1);
-  send();
-  add(2);
-  EXPECT_EQ(fails_after_waiting_to_write(700ms), 1300ms);
-}
-
 // The whole second in the buffer is found by a timer that has itself been kept waiting.
 TEST(TimeInTheCallersBuffer, IsNotHeldAgainstThePeerThoughTheTimerIsLateToo) {
   OriginRig rig;
@@ -371,28 +262,7 @@ TEST(TheWaitBeforeAProbe, IsOurOwnChoiceAndSoIsCounted) {
   rig.tell(0, forge::ack_with(2_s, {.clock = 1h, .lanes = lanes}));
   const Instant progress = rig.now;
   while (!rig.origin.failure()) rig.advance(kStep);
-  EXPECT_LE(rig.now - progress, 2s + kStep);
-}
-
-TEST(OwnDelayInDialling, IsNotHeldAgainstThePeerEitherButOnlyOnce) {
-  OriginRig rig;
-  rig.challenged = false;
-  rig.add(1);
-  rig.send();
-  for (OriginEnd& end : rig.ends) end.channel->dial.await_thread();
-  rig.advance(700ms);
-  rig.origin.handle_dialling(*rig.ends.front().channel, rig.now);
-  const Instant dialled = rig.now;
-
-  rig.advance(600ms);
-  for (const unsigned index : {0, 1, 2}) {
-    OriginEnd& end = rig.ends.at(index);
-    end.challenged = true;
-    end.channel->own_wait = 600ms;
-    rig.run(&end);
-  }
-  while (!rig.origin.failure()) rig.advance(kStep);
-  EXPECT_EQ(rig.now - dialled, 2s + 600ms - 2 * kLapse);
+  EXPECT_LE(rig.now - progress, 2s + kLastAnswer + kStep);
 }
 
 }  // namespace

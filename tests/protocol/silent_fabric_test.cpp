@@ -36,6 +36,7 @@ class ASilentFabric : public testing::Test, public OriginRig {
   Duration time_to_fail_over(
       Sequence floor = 1_s, const std::function<void()>& meanwhile = [] {}) {
     const Instant began = now;
+    answer_datagrams(1U << kFallback);
     for (; now - began < 1500ms; advance(1ms)) {
       if (fallback == nullptr && dials(kFallback) > 0) {
         fallback = &lane(kFallback);
@@ -89,10 +90,9 @@ TEST_F(ASilentFabric, GetsNoLongerToConnectBecauseTheFallbackOnceTookASecond) {
   origin.trim();
   run();
 
-  // The fabric is dialled anew, and on a saturated node no replacement follows.
+  // The fabric is dialled anew.
   add(2);
   origin.handle_issued(now);
-  origin.set_saturation({.lag = 100ms, .answered_at = now, .answering = 1U << kFallback});
   run();
   EXPECT_LT(time_to_fail_over(2_s), kSoon);
 }

@@ -46,20 +46,21 @@ TEST(ABusyHost, NorForRepliesThatWaitForItsThread) {
 }
 
 TEST(ABusyHost, MayHangUpOnAHelloOnlyOnceALaterOneHasLeft) {
-  NetworkRig network(NetworkRig::Unmet{}, 500ms);
-  const auto& ends = network.from.ends;
-  network.hand_off();
+  OriginRig rig;
+  const auto& ends = rig.ends;
+  rig.answer_datagrams(Watch::Lanes().set());
+  rig.add(1);
+  rig.send();
   const OriginEnd& first = ends.front();
-  EXPECT_FALSE(network.from.origin.may_be_overtaken(*first.channel));
+  EXPECT_FALSE(rig.origin.may_be_overtaken(*first.channel));
 
   const auto is_replacement = [&](const OriginEnd& end) {
     return &end != &first && end.lane == first.lane;
   };
-  for (int step = 0; std::ranges::none_of(ends, is_replacement); network.advance(kStep))
+  for (int step = 0; std::ranges::none_of(ends, is_replacement); rig.advance(kStep))
     ASSERT_LT(++step, 1s / kStep);
-  EXPECT_TRUE(network.from.origin.may_be_overtaken(*first.channel));
-  EXPECT_FALSE(
-      network.from.origin.may_be_overtaken(*std::ranges::find_if(ends, is_replacement)->channel));
+  EXPECT_TRUE(rig.origin.may_be_overtaken(*first.channel));
+  EXPECT_FALSE(rig.origin.may_be_overtaken(*std::ranges::find_if(ends, is_replacement)->channel));
 }
 
 TEST(AnIdleHost, NamesALaneThatStaysLonger) {

@@ -31,5 +31,6 @@ cat verdict
 case $(<verdict) in
   HELD*) exit 0 ;;
   BUG*) exit 1 ;;
+  'Not judged'*) exit 77 ;;
   *) exit 2 ;;
 esac

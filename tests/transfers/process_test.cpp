@@ -131,11 +131,13 @@ struct AFinalFailureTimed : SenderAndReceiver {
 
 TEST_F(AFinalFailureTimed, IsNotReportedBeforeItsWritesHaveExpired) {
   const Transfer transfer = push(8, 8);
+  // A later write renews the lease, which so outlasts the two seconds that began with the first.
+  std::this_thread::sleep_for(1s);
+  const Transfer later = push(16, 8);
   await("the endpoint to fail", [&] { return sender.snapshot().counters.peer_failures > 0; });
-  // Probes renewed its lease until the failure, so it outlasts the two seconds that began with it.
   const auto failed_at = std::chrono::steady_clock::now();
   EXPECT_EQ(outcome_of(transfer), Errc::peer_failed);
-  EXPECT_GT(std::chrono::steady_clock::now() - failed_at, 20ms);
+  EXPECT_GT(std::chrono::steady_clock::now() - failed_at, 500ms);
 }
 
 TEST_F(AFinalFailureTimed, NorIfAnotherThreadQuiesces) {

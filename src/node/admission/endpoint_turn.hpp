@@ -13,11 +13,9 @@ namespace stile::node {
 
 class EndpointTurn final : public protocol::Turn {
  public:
-  /// The peer's first lane tells it from other peers, and its machine from others.
   EndpointTurn(Task& task, protocol::Origin& origin, protocol::Admission& admission,
-               const PeerLanes& peer, protocol::SharedDeadline& deadline,
-               protocol::TcpStateOf state_of)
-      : Turn(origin, admission, {key_of(peer.name(), true), card_of(peer.name())}, deadline),
+               const PeerLanes& peer, protocol::TcpStateOf state_of)
+      : Turn(origin, admission, addressee_of(peer)),
         task_(task),
         peer_(peer),
         state_of_(state_of) {}
@@ -25,12 +23,19 @@ class EndpointTurn final : public protocol::Turn {
   EndpointTurn& operator=(const EndpointTurn&) = delete;
   ~EndpointTurn() { withdraw(); }
 
+  /// After the endpoint has been redirected.
+  void follow_peer() { redirect(addressee_of(peer_)); }
+
   /// A machine's ranks are equally far away. But on loopback each port may be a relay to anywhere.
   [[nodiscard]] static protocol::PeerKey card_of(const SocketAddress& lane) {
     return key_of(lane, lane.is_loopback());
   }
 
  private:
+  /// The peer's first lane tells it from other peers, and its machine from others.
+  [[nodiscard]] static protocol::Addressee addressee_of(const PeerLanes& peer) {
+    return {key_of(peer.name(), true), card_of(peer.name())};
+  }
   [[nodiscard]] static protocol::PeerKey key_of(const SocketAddress& socket, bool with_port) {
     constexpr std::uint64_t kOdd = 0x9e3779b97f4a7c15;
     const std::uint64_t sum = lanes::checksum(std::as_bytes(std::span(socket.ip)));

@@ -75,8 +75,9 @@ Task::Next Listener::run(std::uint32_t events) {
     set_lane(lane_);
     next.move = Move::home;
   }
-  // A burst may have moved it to another thread, from which each connection has to be handed over.
   const Instant now = clock_now();
+  if (!awaits_dials_) context_.lookout.note_waiting_dials(now);
+  // A burst may have moved it to another thread, from which each connection has to be handed over.
   if (now - std::exchange(ran_at_, now) > kFairChance && dialled_) next.move = Move::home;
   return next;
 }

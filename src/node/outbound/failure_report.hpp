@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "stile/endpoint.hpp"
 #include "values/time.hpp"
@@ -25,8 +26,9 @@ struct FailureReport {
   std::uint64_t presumed = 0;
   /// How often payload has been acknowledged in order. It wraps.
   std::uint32_t advances = 0;
-  /// Before a failure: for how long its work has had no answer.
-  Duration silence{};
+  /// While its work waits: for how long the peer's watch had had no sign, as of `made_at`.
+  std::optional<Duration> silence{};
+  Instant made_at{};
   /// Before a failure: it waits for nothing but room for a notification, or for admission.
   bool is_held = false;
   /// From then on no write that has failed can begin to land, even without a reset.

@@ -7,6 +7,7 @@ namespace stile::node {
 
 enum class LaneReply : std::uint8_t {
   none,      ///< Nothing: the path or our own port has failed.
+  not_yet,   ///< Its dial waits for a descriptor.
   hang_up,   ///< One may be the network's doing.
   refusal,   ///< By it, or by this host to dial it.
   no_route,  ///< This host has none to it.

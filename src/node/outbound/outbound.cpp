@@ -72,13 +72,16 @@ Outbound::Outbound(std::shared_ptr<Context> context, PeerLanes peer,
       health_(context_->news, lanes_, partners_, fallbacks.size()) {
   origin_.expect(lanes_.expected());
   origin_.name(lanes_.named());
+  origin_.share(context_->congestion);
   origin_.dedicate_to(lanes_.sole_owner());
+  turn_to_watch(*peer_);
   set_urgency({.timed = true});
 }
 
-// The turn may be in a list of the peer's.
+// Other threads wake it through these.
 Outbound::~Outbound() {
   turn_.reset();
+  origin_.leave_watch();
 }
 
 Task::Next Outbound::run(std::uint32_t /*events*/) {
@@ -124,28 +127,24 @@ void Outbound::start_work(Instant now) {
   if (!origin_.is_waiting() && !origin_.is_set_aside()) {
     // One that is connected has measured its own peer.
     origin_.set_usual_delay(origin_.has_channels() ? Duration() : context_->delays.usual(now));
-    heed_queue(now);
     heed_port_records(now);
-    seeker().begin_to_wait(now);
   }
+  if (!origin_.is_waiting()) origin_.set_awaited(awaited(), {});
   origin_.handle_issued(now);
   origin_.follow_gets(priority(), now);
 }
 
 void Outbound::keep_time(Instant now) {
-  if (turn_ && turn_->follow(now, OutboundConnection::has_unread_bytes)) {
+  if (origin_.is_in_doubt(now)) heed_peer(now);
+  origin_.heed_deep_queues(OutboundConnection::tcp_state, now);
+  origin_.heed_watch(now, OutboundConnection::has_unread_bytes);
+  if (turn_ && turn_->follow(now)) {
     start_work(now);
     trim_at_ = std::min(trim_at_, trim_time(now));
   }
   if (now >= origin_.deadline()) {
     const Duration worked = IoThread::worked_since(origin_.deadline());
-    origin_.set_denied(has_been_denied());
-    seeker().heed_lag(worked, now);
-    heed_peer(now);
-    // Otherwise the timer is for a reset that waits for old writes to expire.
-    const bool waited = origin_.is_waiting();
     origin_.handle_timeout(now, worked, OutboundConnection::has_unread_bytes);
-    if (waited) confer(now);
     judge_pace(now);
   }
   origin_.follow_gets(priority(), now);
@@ -170,52 +169,20 @@ void Outbound::judge_pace(Instant now) {
   submissions_.set_pace(QueueBudget::pace_of(unmoved_since, issued_at, now));
 }
 
-protocol::Seeker Outbound::seeker() {
-  const protocol::LaneId first{};
-  const protocol::Seeker::Lanes lanes{lanes_.address().lanes, lanes_.number(first),
-                                      lanes_.socket(first)};
-  return {origin_, part_, peer_->search(), lanes, awaited()};
+void Outbound::turn_to_watch(Peer& peer) {
+  const auto wake = [](void* self) {
+    auto& endpoint = *static_cast<Outbound*>(self);
+    endpoint.set_urgency({.timed = true, .overdue = true});
+    endpoint.wake();
+  };
+  origin_.turn_to(peer.watch(), lanes_.number(protocol::LaneId{}), {wake, this}, clock_now());
 }
 
-// The queues between machines are not on the way to a peer on this one.
-void Outbound::heed_queue(Instant now) {
-  const bool is_here = lanes_.socket(protocol::LaneId{}).is_loopback();
-  for (unsigned at = 0; at < lanes_.address().lanes.size(); ++at) {
-    const protocol::LaneId lane = lanes_.lane(at);
-    origin_.set_queue(lane, is_here ? protocol::QueueGauge::Reading()
-                                    : context_->delays.queue(lanes_.address(), at, now));
-  }
-}
-
-// What the node's other endpoints have found, before each timeout.
+// While the peer is in doubt: what the node's other endpoints know of it.
 void Outbound::heed_peer(Instant now) {
-  heed_queue(now);
-  if (!origin_.is_in_doubt(now)) return;
-  origin_.heed_deep_queues(OutboundConnection::tcp_state, now);
   if (now - origin_.silent_since() >= protocol::kFabricGrace) borrow_lanes();
   if (now - origin_.silent_since() >= protocol::kLapse) restore_lanes();
-  seeker().heed_ports(now);
-  if (!identity_.is_turned_away(situation())) seeker().heed_proof();
-}
-
-// With the peer's other endpoints, after each timeout.
-void Outbound::confer(Instant now) {
-  if (turn_) turn_->confer(now);
-  if (seeker().report_failure(now)) context_->herald->handle_failure(now);
-}
-
-void Outbound::heed_verdict() {
-  if (!mutex_.try_lock()) return;  // There will be another round.
-  const Access origin(*this, std::adopt_lock);
-  const Instant now = clock_now();
-  const std::optional<Instant> verdict =
-      closed_ ? std::nullopt : peer_->search().liveness.verdict(now);
-  if (!verdict) return;
-  // Its own task may be far back in line, both to take work in and to tell of its end.
-  if (origin->idle()) ingest(now);
-  if (seeker().is_bound_by(*verdict, issue_times_.oldest(origin->retired()), now))
-    origin->give_up(OutboundConnection::has_unread_bytes);
-  if (origin->failure()) ingest(now);
+  origin_.set_awaited(awaited(), refused_lanes());
 }
 
 // On the caller's thread, if the endpoint has nothing in hand. The lanes' threads are
@@ -235,7 +202,7 @@ bool Outbound::start_lanes() noexcept {
 
 // True if more is waiting, which the endpoint's task will come back for.
 bool Outbound::ingest(Instant now) {
-  seeker().set_pressure(context_->cap->pressure(), now);
+  origin_.set_pressure(context_->cap->pressure());
   const bool resumed = !commands_.empty();
   // A reset cancels all that is ahead of it, and must not wait for that to be sent.
   if (is_full() && submissions_.resets() != resets_) origin_.cancel();
@@ -257,11 +224,10 @@ bool Outbound::ingest(Instant now) {
   }
   if (issued) {
     if (!turn_ && origin_.has_work()) {
-      turn_ =
-          std::make_unique<EndpointTurn>(*this, origin_, context_->admission, lanes_,
-                                         peer_->search().deadline, OutboundConnection::tcp_state);
+      turn_ = std::make_unique<EndpointTurn>(*this, origin_, context_->admission, lanes_,
+                                             OutboundConnection::tcp_state);
     }
-    if (turn_) turn_->follow(now, OutboundConnection::has_unread_bytes);
+    if (turn_) turn_->follow(now);
     start_work(now);
     recall_lanes();
     health_.note_work(now);

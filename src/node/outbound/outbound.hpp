@@ -11,7 +11,6 @@
 #include <vector>
 
 #include "node/admission/endpoint_turn.hpp"
-#include "node/compact_vector.hpp"
 #include "node/completions.hpp"
 #include "node/context.hpp"
 #include "node/outbound/failure_report.hpp"
@@ -23,7 +22,8 @@
 #include "node/outbound/submission_queue.hpp"
 #include "node/peers/peer_lanes.hpp"
 #include "node/unwinding.hpp"
-#include "protocol/search/seeker.hpp"
+#include "protocol/origin.hpp"
+#include "values/compact_vector.hpp"
 
 namespace stile::node {
 
@@ -69,11 +69,8 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     }
     [[nodiscard]] Peer& peer() const { return *outbound_.peer_; }
     [[nodiscard]] Urgency urgency(Instant now) const {
-      const protocol::Origin& origin = outbound_.origin_;
-      return {
-          .timed = true, .overdue = origin.is_overdue(now), .follower = outbound_.part_.follows};
+      return {.timed = true, .overdue = outbound_.origin_.is_overdue(now)};
     }
-    [[nodiscard]] protocol::Seeker seeker() const { return outbound_.seeker(); }
     /// For a lane that is about to take work.
     void top_up() const;
     void note_lane_error(protocol::LaneId lane, std::string_view message,
@@ -155,8 +152,6 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   void close() noexcept;
   /// True, once, if closing has cancelled work of which no completion tells.
   [[nodiscard]] bool take_dropped_work() { return has_dropped_work_.exchange(false); }
-  /// Fails it if the peer's other endpoints have shown that its two seconds are over.
-  void heed_verdict();
 
   [[nodiscard]] const Address& peer() const { return lanes_.original(); }
   [[nodiscard]] const lanes::NameDigest& claim() const { return lanes_.claim(); }
@@ -204,14 +199,13 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   void start_work(Instant now);
   void keep_time(Instant now);
   void judge_pace(Instant now);
-  [[nodiscard]] protocol::Seeker seeker();
-  void heed_queue(Instant now);
+  void turn_to_watch(Peer& peer);
   /// Whose answers to other endpoints put its deadline off. Unknown for anybody's.
   [[nodiscard]] protocol::Incarnation awaited() const;
   void heed_peer(Instant now);
-  /// In the present silence. A sibling's older connection then proves nothing.
-  [[nodiscard]] bool has_been_denied() const;
-  void confer(Instant now);
+  /// Those that have turned its dials away in the present silence, so that a sign by them is no
+  /// reason to wait.
+  [[nodiscard]] protocol::Watch::Lanes refused_lanes() const;
   // outbound_ports.cpp.
   void heed_port_records(Instant now);
   void share_findings() noexcept;
@@ -264,7 +258,6 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   std::atomic<Priority> priority_{Priority::normal};  // For any thread.
   PeerLanes lanes_;
   [[no_unique_address]] PeerIdentity identity_{lanes_.named()};
-  protocol::Seeker::Part part_;
   std::uint32_t taken_ = 0;  // Of `commands_`.
   protocol::Origin origin_;
   std::uint64_t resets_ = 0;

@@ -71,8 +71,6 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn, MutableBytes& for
     const Instant now = clock_now();
     if (const auto wait = waited(now); wait != channel_.own_wait) channel_.own_wait = wait;
     if (link_->take_release()) channel_.excuse_lag(now);
-    if (link_->may_write() && channel_.state == protocol::OriginChannel::State::dialling)
-      note_opening(origin, now);
     if (link_->may_write()) slices = origin->begin_write(channel_, now);
     if (channel_.route != 0) rate = origin->rate(channel_);
     sound_ = channel_.is_up() && !channel_.is_suspect();
@@ -120,10 +118,7 @@ OutboundConnection::Step OutboundConnection::read(Turn& turn, MutableBytes for_r
   const bool active = link_->take_activity() && !link_->failure();
   {
     const auto origin = access();
-    const bool was_up = channel_.is_up();
-    if (!was_up) channel_.takes_lists = (link_->features() & lanes::kPageLists) != 0;
-    const Instant silent_since = origin->silent_since();
-    const Instant proved_at = origin->proved_at();
+    if (!channel_.is_up()) channel_.takes_lists = (link_->features() & lanes::kPageLists) != 0;
     if (active && count == 0) origin->handle_activity(channel_, now);
     origin->end_read(channel_, count, now);
     if (has_a_link_ && count > 0) {
@@ -131,25 +126,12 @@ OutboundConnection::Step OutboundConnection::read(Turn& turn, MutableBytes for_r
       origin->handle_replies({&context_.credits, waker}, channel_, count, marked_, now);
       if (channel_.copies.empty()) origin->follow_gets(marked_, now);
     }
-    if (origin->proved_at() > proved_at) note_round_trip(origin, origin->proved_at(), now);
-    // A welcome may say that an older connection is being read. One that completes a reset shows
-    // other endpoints no more than a handshake does.
-    const bool is_answer =
-        was_up || (channel_.is_closed() && origin->silent_since() != silent_since);
-    if (active || count > 0) note_heard(origin, is_answer, silent_since, now);
-    if (count > 0) origin.seeker().share_proof(dialled_);
     set_urgency(origin.urgency(now));
     origin.note_read(channel_);
   }
   while (!channel_.copies.empty()) land_replies();
   if (count == 0) return Step::nothing;
   return count == into.size() ? Step::all : Step::some;
-}
-
-void OutboundConnection::note_heard(const Outbound::Access& origin, bool is_answer,
-                                    Instant silent_since, Instant now) {
-  const auto age = [&] { return link_->stream().quiet_for(); };
-  origin.seeker().handle_heard(channel_, is_answer, silent_since, now, age);
 }
 
 void OutboundConnection::land_replies() {
@@ -167,7 +149,6 @@ void OutboundConnection::land_replies() {
   const Instant now = clock_now();
   origin->end_copy(channel_, now);
   origin->follow_gets(marked_, now);
-  origin.seeker().share_proof(dialled_);
   origin.note_read(channel_);
 }
 

@@ -28,11 +28,6 @@ class OutboundConnection final : public Connection {
     if (!age) return {};
     return {socket.round_trip(), *age, socket.round_trip_deviation()};
   }
-  /// Likewise, for one that is not.
-  [[nodiscard]] static bool has_unread_handshake(const protocol::OriginChannel& channel) {
-    const auto* const self = static_cast<const OutboundConnection*>(channel.driver);
-    return self != nullptr && self->has_link_ && self->link_->stream().has_unread_handshake();
-  }
 
  private:
   enum class Step : std::uint8_t { nothing, some, all, closed };
@@ -45,10 +40,7 @@ class OutboundConnection final : public Connection {
 
   // Establishing it: outbound_dial.cpp.
   [[nodiscard]] Step establish(std::uint32_t events, Turn& turn);
-  [[nodiscard]] bool is_held_back();
   void note_connected();
-  void note_opening(const Outbound::Access& origin, Instant now);
-  void note_round_trip(const Outbound::Access& origin, Instant asked_at, Instant now);
   [[nodiscard]] bool leaves_the_machine();
   [[nodiscard]] Step claim_descriptor();
   [[nodiscard]] bool dial();
@@ -61,8 +53,6 @@ class OutboundConnection final : public Connection {
   [[nodiscard]] Step write(Turn& turn, MutableBytes& for_replies);
   [[nodiscard]] MutableBytes room_for_replies(const Outbound::Access& origin);
   [[nodiscard]] Step read(Turn& turn, MutableBytes for_replies);
-  void note_heard(const Outbound::Access& origin, bool is_answer, Instant silent_since,
-                  Instant now);
   void land_replies();
   [[nodiscard]] bool pull(Turn& turn);
   [[nodiscard]] Outbound::Access access() {
@@ -77,11 +67,10 @@ class OutboundConnection final : public Connection {
   bool moved_ : 1 = false;       // Its lane now runs between other ports, so its end is no failure.
   bool on_trial_ : 1 = false;    // It is bound to a card that its answers may not come in by.
   bool blocked_ : 1 = false;
-  bool connecting_ : 1 = false;        // The protocol is to be told when TCP has connected.
-  bool sound_ : 1 = false;             // The protocol needs no read of it that finds nothing.
-  bool has_a_link_ : 1 = false;        // It leaves the machine.
-  bool woken_ = false;                 // By our own call into the protocol.
-  std::atomic<bool> has_link_{false};  // For other threads.
+  bool connecting_ : 1 = false;  // The protocol is to be told when TCP has connected.
+  bool sound_ : 1 = false;       // The protocol needs no read of it that finds nothing.
+  bool has_a_link_ : 1 = false;  // It leaves the machine.
+  bool woken_ = false;           // By our own call into the protocol.
   ShortBursts bursts_;
 };
 

@@ -26,7 +26,6 @@ std::uint32_t route_of(const ports::Departure& departure, const SocketAddress& t
 
 // `all` if there is a link to use, though its handshake may not be over.
 OutboundConnection::Step OutboundConnection::establish(std::uint32_t events, Turn& turn) {
-  if (!link_ && !channel_.dial.is_queued() && is_held_back()) return Step::nothing;
   if (!link_) {
     Step claimed{};
     // To ask may bring it to the front of its endpoint's dials, or close it.
@@ -63,10 +62,10 @@ OutboundConnection::Step OutboundConnection::claim_descriptor() {
   const bool granted =
       origin->may_claim(channel_) && cap.claim(claim_, *this, need == Need::long_shot);
   if (granted == was_queued && !channel_.is_extra())
-    origin.note_lane_error(channel_.lane, granted ? "" : kNoDescriptor);
+    origin.note_lane_error(channel_.lane, granted ? "" : kNoDescriptor, LaneReply::not_yet);
   const Instant now = clock_now();
-  origin.seeker().set_pressure(cap.pressure(), now);
-  origin.seeker().handle_claim(channel_, granted, now);
+  origin->set_pressure(cap.pressure());
+  origin->handle_claim(channel_, granted, now);
   return granted ? Step::all : Step::nothing;
 }
 
@@ -123,16 +122,8 @@ bool OutboundConnection::dial() {
   offer_rdma();
   offer_movers(dialled_);
   link_->gather_writes();
-  has_link_ = true;
   link_->service();
   return true;
-}
-
-// It then waits to be replaced, or for news of its port.
-bool OutboundConnection::is_held_back() {
-  const auto origin = access();
-  if (channel_.is_closed()) return false;
-  return !origin.seeker().admit(channel_, clock_now()) && !channel_.is_closed();
 }
 
 bool OutboundConnection::is_cancelled() {
@@ -146,30 +137,12 @@ void OutboundConnection::note_connected() {
   const Instant now = clock_now();
   const Duration took = now - channel_.dial.began_at();
   const lanes::Socket& socket = link_->stream().socket();
-  const Duration round_trip = took < protocol::kFabricGrace ? took : socket.round_trip();
-  const bool is_remote = leaves_the_machine();
-  if (is_remote) origin.note_connected(dialled_, took, round_trip, now);
-  // The kernel may have no measure of a dial that it had to repeat.
-  if (round_trip > Duration() && is_remote) {
-    const Address& peer = origin.peer_lanes().address();
-    const unsigned lane = origin.peer_lanes().number(channel_.lane);
-    context_.delays.observe_connect(peer, lane, round_trip, now,
-                                    origin->may_only_be_longer(channel_.lane, round_trip));
-    origin->set_queue(channel_.lane, context_.delays.queue(peer, lane, now));
-  }
-  origin.seeker().handle_connected(channel_, dialled_, round_trip, now);
-}
-
-void OutboundConnection::note_opening(const Outbound::Access& origin, Instant now) {
-  origin.seeker().handle_opening(channel_, now);
-  note_round_trip(origin, channel_.last_step(), now);
-}
-
-void OutboundConnection::note_round_trip(const Outbound::Access& origin, Instant asked_at,
-                                         Instant now) {
-  if (!context_.delays.is_queued() || !leaves_the_machine()) return;
-  const PeerLanes& peer = origin.peer_lanes();
-  context_.delays.observe_answer(peer.address(), peer.number(channel_.lane), now - asked_at, now);
+  // Our own thread's delay would pass for a queue on the way.
+  const Duration round_trip = took < protocol::kUsualLag ? took : socket.round_trip();
+  if (leaves_the_machine()) origin.note_connected(dialled_, took, round_trip, now);
+  // The kernel may have no measure of a dial that it had to repeat, or count the wait for that.
+  constexpr Duration kTcpRedials = std::chrono::seconds(1);
+  origin->handle_connected(channel_, now, round_trip < kTcpRedials ? round_trip : Duration());
 }
 
 bool OutboundConnection::leaves_the_machine() {
@@ -218,8 +191,6 @@ bool OutboundConnection::meet(const lanes::Answerer& answerer) {
   lanes::Path path = link_->stream().path();
   {
     const auto origin = access();
-    note_heard(origin, false, {}, clock_now());
-    origin.seeker().handle_answerer(dialled_);
     if (on_trial_) origin.partners().note_heard(raw(channel_.lane));
     // One that has been given up may tell of a process that is no more, and its lane may be gone.
     if (channel_.is_closed()) return false;

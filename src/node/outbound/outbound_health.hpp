@@ -5,11 +5,11 @@
 #include <string_view>
 #include <vector>
 
-#include "node/compact_vector.hpp"
 #include "node/lane_news.hpp"
 #include "node/peers/partners.hpp"
 #include "node/peers/peer_lanes.hpp"
 #include "protocol/origin.hpp"
+#include "values/compact_vector.hpp"
 
 namespace stile::node {
 

@@ -34,7 +34,7 @@ protocol::Incarnation Outbound::wanted() const {
 
 // Once others have found its process gone, it has yet to meet whoever answers them now.
 protocol::Incarnation Outbound::awaited() const {
-  if (!peer_->search().succession.has_ended(wanted())) return wanted();
+  if (!peer_->succession().has_ended(wanted())) return wanted();
   const PeerIdentity::Situation now = situation();
   const bool awaits_anybody =
       !identity_.has_declined_any() || (now.takes_a_successor() && identity_.has_candidate(now));
@@ -49,6 +49,7 @@ protocol::Incarnation Outbound::sure_process() const {
 
 FailureReport Outbound::failure_report() const {
   const std::lock_guard lock(mutex_);
+  const Instant now = clock_now();
   const auto failure = origin_.failure().value_or(protocol::Origin::Failure());
   const bool is_presumed = failure.code == Errc::peer_restarted && failure.unsent &&
                            lanes_.sole_owner() == protocol::Incarnation::unknown &&
@@ -65,7 +66,8 @@ FailureReport Outbound::failure_report() const {
           .is_outdated = is_outdated,
           .presumed = is_presumed ? raw(origin_.last_met()) : 0,
           .advances = origin_.advances(),
-          .silence = origin_.is_waiting() ? clock_now() - origin_.silent_since() : Duration(),
+          .silence = origin_.has_work() ? std::optional(origin_.peers_silence(now)) : std::nullopt,
+          .made_at = now,
           .is_held = origin_.held_since() != kNever || origin_.is_set_aside(),
           .writes_expire_at = origin_.writes_expire_at()};
 }
@@ -140,7 +142,7 @@ void Outbound::note_candidates() {
   origin_.set_successor_answered(has_candidate && !now.takes_a_successor());
   origin_.await_lanes(has_candidate ? identity_.untried_lanes(now) : 0, now.now);
   if (const auto who = identity_.on_every_lane(now); who != protocol::Incarnation::unknown)
-    peer_->search().succession.note(identity_.pin(), who, now.now);
+    peer_->succession().note(identity_.pin(), who, now.now);
 }
 
 lanes::Sought Outbound::Access::sought(protocol::LaneId lane) const {
@@ -164,7 +166,7 @@ bool Outbound::Access::meet(const protocol::OriginChannel& channel,
   PeerIdentity::Situation situation = outbound_.situation();
   situation.dialled_at = channel.dial.began_at();
   situation.known_successor =
-      peer().search().succession.successor_of(outbound_.identity_.pin(), situation.now);
+      peer().succession().successor_of(outbound_.identity_.pin(), situation.now);
   const Verdict verdict = outbound_.identity_.judge(lane, who, match, situation, is_relayed);
   outbound_.note_candidates();
   if (verdict == Verdict::decline && match != Match::none &&
@@ -214,7 +216,7 @@ void Outbound::adopt(Lanes lanes) {
   origin_.reserve_lanes(fallbacks.size());
   auto peer = context_->peers.at(address_of(lanes));
   lanes_.adopt(std::move(lanes));
-  if (turn_) turn_->move_to(peer->search().deadline, clock_now());
+  turn_to_watch(*peer);
   peer_ = std::move(peer);
   origin_.handle_lanes(fallbacks, clock_now());
   partners_.update(pairing(*context_->ports.states()), origin_);
@@ -228,6 +230,7 @@ Status Outbound::redirect(const Address& peer) {
   PeerLanes lanes = lanes_.afresh(peer);
   lanes.guess(*context_->ports.states());
   adopt(std::move(lanes));
+  if (turn_) turn_->follow_peer();
   identity_ = PeerIdentity(protocol::Incarnation{peer.incarnation});
   origin_.vouch_for(identity_.pin());
   origin_.name(identity_.pin());

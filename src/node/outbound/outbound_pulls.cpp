@@ -19,7 +19,6 @@ bool OutboundConnection::pull(Turn& turn) {
     const auto origin = access();
     mover_->end_pulls(origin, channel_);
     turn.pulls_due = origin->pulls_due(channel_);
-    origin.seeker().share_proof(dialled_);
     origin.note_read(channel_);
     turn.moved_bytes = true;
     woken_ |= has_waiting();

@@ -43,16 +43,23 @@ void Outbound::Access::note_lane_error(protocol::LaneId lane, std::string_view m
   }
 }
 
-// Only the port that answers the others counts, since another may lead to a stranger.
-bool Outbound::has_been_denied() const {
+protocol::Watch::Lanes Outbound::refused_lanes() const {
+  protocol::Watch::Lanes refused;
+  if (identity_.is_turned_away(situation())) return refused.set();
   const std::size_t count = std::min(lane_errors_.size(), lanes_.address().lanes.size());
   for (std::size_t at = 0; at < count; ++at) {
     const LaneError& error = lane_errors_[at];
-    if (error.reply != LaneReply::denial || error.at < origin_.silent_since_unexcused()) continue;
+    if (error.reply == LaneReply::not_yet || was_silent(at)) continue;
+    // Its process has been replaced, which it has yet to see for itself.
+    if (error.reply == LaneReply::refusal && awaited() != wanted()) continue;
+    refused[at] = true;
+    // The peer itself would say the same on every lane. But a port may lead to a stranger.
+    const bool is_final = error.reply == LaneReply::denial || error.reply == LaneReply::outdated;
     const protocol::LaneId lane{static_cast<std::uint8_t>(at)};
-    if (lanes_.socket(lane) == peer_->search().proof.read().port) return true;
+    if (is_final && peer_->watch().has_answered_by(lanes_.number(lane), awaited()))
+      return refused.set();
   }
-  return false;
+  return refused;
 }
 
 std::string_view Outbound::lane_error(std::size_t lane, Instant since) const {

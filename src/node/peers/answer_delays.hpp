@@ -1,4 +1,4 @@
-// How long this node's peers have lately taken to answer a hello, or a dial.
+// How long this node's peers have lately taken to answer a hello.
 //
 // An endpoint with one lane knows too little of its own peer to tell a dead lane from a busy
 // machine. Where all machines are busy, probing and dialling the other lanes only makes them
@@ -9,11 +9,8 @@
 #include <atomic>
 #include <mutex>
 
-#include "lanes/record.hpp"
 #include "node/mutex.hpp"
-#include "protocol/dialer/queue_gauge.hpp"
 #include "protocol/multipath/rtt_estimator.hpp"
-#include "stile/address.hpp"
 
 namespace stile::node {
 
@@ -36,29 +33,6 @@ class AnswerDelays {
     return is_stale(now) ? Duration() : usual_.load(std::memory_order_relaxed);
   }
 
-  /// TCP has connected to that lane of another machine. Lanes go by the peer's numbers.
-  void observe_connect(const Address& peer, unsigned lane, Duration round_trip, Instant now,
-                       bool may_only_be_longer) {
-    const std::lock_guard lock(mutex_);
-    gauge_.observe({machine_of(peer), lane}, round_trip, now, may_only_be_longer);
-    is_queued_.store(gauge_.is_queued(now), std::memory_order_relaxed);
-  }
-  /// It has answered a hello, a probe or work by that lane, in no more than that.
-  void observe_answer(const Address& peer, unsigned lane, Duration took, Instant now) {
-    const std::lock_guard lock(mutex_);
-    gauge_.observe_at_most({machine_of(peer), lane}, took, now);
-    is_queued_.store(gauge_.is_queued(now), std::memory_order_relaxed);
-  }
-  [[nodiscard]] bool is_queued() const { return is_queued_.load(std::memory_order_relaxed); }
-  /// It takes no lock while there is no queue.
-  [[nodiscard]] protocol::QueueGauge::Reading queue(const Address& peer, unsigned lane,
-                                                    Instant now) {
-    if (!is_queued()) return {};
-    const std::lock_guard lock(mutex_);
-    is_queued_.store(gauge_.is_queued(now), std::memory_order_relaxed);
-    return gauge_.read({machine_of(peer), lane}, now);
-  }
-
  private:
   /// No failover waits for longer.
   static constexpr Duration kLongest = protocol::kLapse / 2;
@@ -66,17 +40,11 @@ class AnswerDelays {
   /// mean and four deviations, which doubled the dials (journal/where-the-time-goes-in-a-fleet.md).
   static constexpr int kAnswersPerFall = 128;
 
-  [[nodiscard]] static protocol::QueueGauge::Machine machine_of(const Address& peer) {
-    const auto& ip = peer.lanes.front().socket.ip;
-    return protocol::QueueGauge::Machine{lanes::checksum(std::as_bytes(std::span(ip)))};
-  }
   [[nodiscard]] bool is_stale(Instant now) const {
     return now - observed_at_.load(std::memory_order_relaxed) > protocol::kPeerDeadline;
   }
 
   Mutex mutex_;
-  protocol::QueueGauge gauge_;
-  std::atomic<bool> is_queued_{false};
   std::atomic<Duration> usual_{};
   std::atomic<Instant> observed_at_{};
 };

@@ -12,8 +12,8 @@
 #include <vector>
 
 #include "lanes/ports/pairing.hpp"
-#include "node/compact_vector.hpp"
 #include "protocol/origin.hpp"
+#include "values/compact_vector.hpp"
 
 namespace stile::node {
 

@@ -42,14 +42,13 @@ PeerIdentity::Verdict PeerIdentity::judge(LaneId lane, Incarnation who, Match ma
 
 void PeerIdentity::accept(LaneId lane, Incarnation who, Instant dialled_at) {
   note_bystanders(dialled_at);
-  std::erase_if(bystanders_,
-                [&](const Finding& each) { return each.who == who || each.lane == lane; });
+  erase_if(bystanders_, [&](const Finding& each) { return each.who == who || each.lane == lane; });
   if (std::exchange(pin_, who) != who) held_lanes_ = 0;
   static_assert(kMaxLanes <= 8 * sizeof(held_lanes_));
   held_lanes_ = static_cast<std::uint16_t>(held_lanes_ | 1U << raw(lane));
   has_met_ = true;
   fell_silent_ = was_nowhere_ = false;
-  findings_ = std::vector<Finding>();
+  findings_ = CompactVector<Finding>();
 }
 
 // A node that lists every lane is a standby, which is meant to run beside the process.
@@ -141,7 +140,7 @@ void PeerIdentity::note(const Finding& finding, const Situation& situation) {
     findings_.clear();
   // A process that has only just started may now listen at the lanes that refused.
   const bool is_new = finding.who != Incarnation::unknown && lanes_to(finding.who) == 0;
-  std::erase_if(findings_, [&](const Finding& old) {
+  erase_if(findings_, [&](const Finding& old) {
     return old.lane == finding.lane || (is_new && old.who == Incarnation::unknown);
   });
   findings_.push_back(finding);

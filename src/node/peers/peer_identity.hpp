@@ -10,10 +10,10 @@
 #pragma once
 
 #include <cstdint>
-#include <vector>
 
 #include "protocol/ids.hpp"
 #include "stile/error.hpp"
+#include "values/compact_vector.hpp"
 #include "values/time.hpp"
 
 namespace stile::node {
@@ -136,10 +136,10 @@ class PeerIdentity {
   protocol::Incarnation pin_;
   // When the endpoint last failed, no lane was silent, and two or more led to this partial match.
   protocol::Incarnation reported_{};
-  std::vector<Finding> findings_;    // Since a process was accepted or heard. Mostly empty.
-  std::vector<Finding> bystanders_;  // One for a lane at most.
-  Instant newcomer_at_{};            // When a process that is not among the findings last answered.
-  std::uint16_t held_lanes_ = 0;     // A bit for each that has led to the pinned process.
+  CompactVector<Finding> findings_;    // Since a process was accepted or heard. Mostly empty.
+  CompactVector<Finding> bystanders_;  // One for a lane at most.
+  Instant newcomer_at_{};         // When a process that is not among the findings last answered.
+  std::uint16_t held_lanes_ = 0;  // A bit for each that has led to the pinned process.
   bool is_typed_ : 1;
   bool has_met_ : 1 = false;
   bool is_presumed_ : 1 = false;

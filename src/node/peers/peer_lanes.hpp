@@ -9,11 +9,11 @@
 #include <vector>
 
 #include "lanes/handshake.hpp"
-#include "node/compact_vector.hpp"
 #include "node/peers/peer_identity.hpp"
 #include "node/ports/port_table.hpp"
 #include "protocol/ids.hpp"
 #include "stile/address.hpp"
+#include "values/compact_vector.hpp"
 
 namespace stile::node {
 

@@ -28,7 +28,7 @@ std::shared_ptr<Peer> Peers::at(const Address& lanes) {
     if (peer) return peer;
     by_lanes_.erase(found);
   }
-  peer = std::make_shared<Peer>(*this, lanes);
+  peer = std::make_shared<Peer>(*this, lookout_, budget_, lanes);
   by_lanes_.emplace(&peer->lanes(), peer.get());
   return peer;
 }

@@ -10,8 +10,9 @@
 #include <mutex>
 
 #include "node/peers/learnt_lanes.hpp"
+#include "node/peers/lookout.hpp"
 #include "protocol/ids.hpp"
-#include "protocol/search/peer_search.hpp"
+#include "protocol/watch/succession.hpp"
 #include "stile/address.hpp"
 #include "stile/region.hpp"
 
@@ -22,13 +23,15 @@ class Peers;
 /// Any thread may use it, with an endpoint's lock held or not.
 class Peer : public std::enable_shared_from_this<Peer> {
  public:
-  Peer(Peers& all, const Address& lanes) : all_(all), lanes_{lanes.lanes} {}
+  Peer(Peers& all, Lookout* lookout, protocol::QuestionBudget& budget, const Address& lanes)
+      : all_(all), lanes_{lanes.lanes}, post_(lookout, budget, lanes_) {}
   Peer(const Peer&) = delete;
   Peer& operator=(const Peer&) = delete;
   ~Peer();
 
   [[nodiscard]] const Address& lanes() const { return lanes_; }
-  [[nodiscard]] protocol::PeerSearch& search() { return search_; }
+  [[nodiscard]] protocol::Watch& watch() { return post_.watch; }
+  [[nodiscard]] protocol::Succession& succession() { return succession_; }
 
  private:
   friend class Peers;
@@ -37,12 +40,16 @@ class Peer : public std::enable_shared_from_this<Peer> {
   const Address lanes_;
   protocol::Incarnation process_{};  // Under the lock of `all_`, and so are
   std::array<RegionKey, 4> keys_{};  // the latest bare keys that it has accepted.
-  protocol::PeerSearch search_;
+  Lookout::Post post_;
+  protocol::Succession succession_;
 };
 
 /// It must outlive them.
 class Peers {
  public:
+  /// Without a lookout, nobody runs their watches.
+  explicit Peers(Lookout* lookout = nullptr) : lookout_(lookout) {}
+
   /// The one with just these lanes, which is made if there is none.
   [[nodiscard]] std::shared_ptr<Peer> at(const Address& lanes);
 
@@ -70,6 +77,8 @@ class Peers {
   void forget(Peer& peer) noexcept;
   void forget_keys(Peer& peer) noexcept;
 
+  Lookout* const lookout_;
+  protocol::QuestionBudget budget_;
   LearntLanes learnt_;
   mutable std::mutex mutex_;
   // A Peer leaves these as it is destroyed, and so may be found here with no owner left.

@@ -10,6 +10,7 @@
 #include <system_error>
 #include <tuple>
 
+#include "lanes/datagram_socket.hpp"
 #include "lanes/ports/main_address.hpp"
 #include "memory/current_gpu.hpp"
 #include "os/thread.hpp"
@@ -27,6 +28,8 @@ constexpr Duration kNeighboursEvery = std::chrono::seconds(30);
 /// A look reads every route, and a routing daemon may change some all the time. So a change of
 /// routes alone waits until so many times the last look's cost has passed. A link's never waits.
 constexpr int kRestPerLook = 20;
+/// So many ports are tried, in search of one that is free for datagrams too.
+constexpr int kPortsTried = 16;
 
 Duration thread_cpu_time() {
   timespec used{};
@@ -71,6 +74,17 @@ Result<lanes::Socket> listen_within(ports::PortRange range, const PortName& name
   }
   return fail(Errc::system, fmt::format("cannot listen on {}: every port of {}-{} is in use",
                                         ports::host_of(at), range.first, range.last));
+}
+
+// A lane answers datagrams at its port, and every node that asks has a UDP port of the same pool.
+Result<lanes::Socket> listen_for_both(ports::PortRange range, const PortName& name,
+                                      const SocketAddress& at) {
+  for (int tried = 1;; ++tried) {
+    auto socket = listen_within(range, name, at);
+    if (!socket || at.port != 0 || tried == kPortsTried ||
+        !lanes::DatagramSocket::is_taken(socket->local_address()))
+      return socket;
+  }
 }
 
 }  // namespace
@@ -194,7 +208,7 @@ Status PortKeeper::listen(unsigned lane, Port& port) {
 
 Status PortKeeper::listen_at(unsigned lane, const SocketAddress& at) {
   // Loopback's address will not come later, as ::1 will not on a machine without IPv6.
-  auto socket = listen_within(range_, names_[lane], at);
+  auto socket = listen_for_both(range_, names_[lane], at);
   if (!socket) return tl::unexpected(socket.error());
   Lane& own = lanes_[lane];
   own.at = socket->local_address();
@@ -286,6 +300,9 @@ void PortKeeper::publish(ports::Host host, std::vector<Port> ports) {
     std::ranges::move(news_of(lane, was, ports[lane]), std::back_inserter(news));
     std::ranges::move(news_of(lane, Port(), ports[lane]), std::back_inserter(troubles));
   }
+  std::vector<std::optional<SocketAddress>> listening;
+  for (const Lane& lane : lanes_) listening.push_back(lane.at);
+  context_.lookout.listen_on(listening);
   issue_address();
   Scheduler& scheduler = context_.scheduler;
   // Each connection looks whether it is one that must end.

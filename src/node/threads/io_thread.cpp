@@ -276,6 +276,7 @@ bool IoThread::run(Task& task) {
     figures->survey.own_load = load_.at(began);
   }
   figures->survey.own_lag = lag(began);
+  lag_.store(figures->survey.own_lag, std::memory_order_relaxed);
   figures->survey.own_run_is_bulk = task.line_ == Line::bulk;
   const std::optional<Task::Next> next = call(task, began);
   if (next) requeue(task, *next, began);

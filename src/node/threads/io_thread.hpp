@@ -141,6 +141,7 @@ class IoThread {
   CoreWait core_wait_;
   std::atomic<std::size_t> waiting_tasks_{0};
   std::atomic<std::size_t> waiting_in_bulk_{0};
+  std::atomic<Duration> lag_{};  // As of its last run.
   std::atomic<Instant> running_since_{kNever};
   // Whoever raises it from a run has all that follows: that run's thread, or a stand-in.
   std::atomic<std::uint64_t> turn_{0};

@@ -211,6 +211,18 @@ bool Scheduler::is_running(IoThread& thread) noexcept {
   return false;
 }
 
+Duration Scheduler::lag(Instant now) const {
+  Duration longest{};
+  for (const auto& thread : threads()) {
+    const Instant running_since = thread->running_since_.load(std::memory_order_relaxed);
+    const bool has_a_line = thread->waiting_tasks_.load(std::memory_order_relaxed) > 0;
+    longest = std::max(
+        longest, now - std::min(now, running_since) +
+                     (has_a_line ? thread->lag_.load(std::memory_order_relaxed) : Duration()));
+  }
+  return longest;
+}
+
 Survey Scheduler::survey(Instant now) const {
   Survey survey{.free_threads = most_threads_};
   float working = 0;

@@ -55,6 +55,8 @@ class Scheduler {
   [[nodiscard]] std::uint64_t allocation_failures() const { return allocation_failures_; }
   [[nodiscard]] unsigned most_threads() const { return most_threads_; }
   [[nodiscard]] unsigned started_threads() const;
+  /// How long small work is waiting for the thread that is furthest behind.
+  [[nodiscard]] Duration lag(Instant now) const;
   /// The lane's first thread, or null if nothing has needed it yet.
   [[nodiscard]] IoThread* started_home(unsigned lane) const {
     return homes_[lane]->has_started() ? homes_[lane] : nullptr;

@@ -32,6 +32,8 @@ void Admission::change_demand(Demand from, Demand to) {
   constexpr auto kRelaxed = std::memory_order_relaxed;
   if (from.amount > 0) intake(from.work).demand.fetch_sub(from.amount, kRelaxed);
   if (to.amount > 0) intake(to.work).demand.fetch_add(to.amount, kRelaxed);
+  if (from.is_late_contact != to.is_late_contact)
+    contacts_.fetch_add(to.is_late_contact ? 1 : -1, kRelaxed);
   if (from.is_established != to.is_established)
     established_.fetch_add(to.is_established ? 1 : -1, kRelaxed);
 }
@@ -55,10 +57,8 @@ void Admission::ask(Applicant& applicant, Work work, Addressee to, Instant now) 
   serve(work, nullptr, now);
   if (!own.window.is_limited() || !is_held_for(to.machine, own.machines, own.window)) return;
   // A train uses every lane, and a short queue that it overloads may well look clear.
-  if (work != Work::train && has_a_clear_lane(signs_.of(to.machine), now)) return;
+  if (work != Work::train && has_a_clear_lane(to.machine, now)) return;
   applicant.work_ = work;
-  applicant.to_ = to;
-  applicant.asked_at_ = now;
   applicant.state_ = State::waiting;
   own.line.join(applicant, to.peer);
   serve(work, &applicant, now);
@@ -104,12 +104,24 @@ std::optional<Duration> Admission::delay_in(const Sample& sample, Instant now) {
   return delay;
 }
 
-Duration Admission::observe(const Sample& sample, Instant now) {
+// One slow process is its own trouble. But no process can delay a connect, so while many contacts
+// are at work, each of theirs speaks for itself, though all be with one peer.
+PeerKey Admission::witness_of(const Sample& sample) {
+  const bool is_own = sample.of == Sample::Of::connect && contacts_ > Window::kLittleWork;
+  return is_own ? PeerKey{++connects_} : sample.from.peer;
+}
+
+void Admission::observe(const Sample& sample, Instant now) {
   using Of = Sample::Of;
   const std::lock_guard lock(mutex_);
   const std::optional<Duration> delay = delay_in(sample, now);
-  note_sign(sample, delay.value_or(0ns), now);
-  if (!delay) return sample.took;
+  // A queue that overflows is as full as any, however short.
+  const bool overflows = sample.of == Of::connect && sample.work != Work::train &&
+                         delay >= Window::kNoQueue && contacts_ > Window::kLittleWork &&
+                         loses_dials(now);
+  const Duration weight = std::max(delay.value_or(0ns), overflows ? 2 * kOnset : 0ns);
+  note_sign(sample, weight, now);
+  if (!delay) return;
   note_network(sample, *delay, now);
   Intake& own = intake(sample.work);
   const bool is_connect = sample.of == Of::connect;
@@ -120,26 +132,25 @@ Duration Admission::observe(const Sample& sample, Instant now) {
       is_limited_by_a_queue(Work::train) &&
       is_held_for(sample.from.machine, own.machines, own.window))
     own.found_idle_at = now;
-  if (is_train != (sample.of == Of::bundle)) return *delay;
+  if (is_train != (sample.of == Of::bundle)) return;
   // A connect can be prompt though the peer is far behind.
   if (!is_connect || *delay >= Window::kNoQueue)
-    own.machines.note(sample.from.machine, *delay, now);
-  if (is_connect && !own.window.is_late(*delay)) return *delay;
-  Window::Answer answer{sample.from.peer, sample.took, *delay, is_connect};
+    own.machines.note(sample.from.machine, weight, now);
+  if (is_connect && !own.window.is_late(weight)) return;
+  Window::Answer answer{witness_of(sample), sample.took, weight, is_connect};
   answer.is_busy = own.demand > Window::kLittleWork;
   answer.is_lossy = loses_dials(now);
   // On a slow link even a lone train is late. If a link was idle meanwhile, fewer trains would only
   // leave more of it unused (journal/bugs/admission-starves-cold-trains.md).
   if (is_train && now - own.found_idle_at < sample.took) answer.is_busy = answer.is_lossy = false;
   if (sample.work == Work::message) {
-    note_dial(sample.card);  // As a dial would.
+    setbacks_.note_dial();  // As a dial would.
     if (!own.window.is_limited())
       answer.is_busy = answer.is_lossy =
           *delay >= Window::kNoQueue && shows_a_jam(answer.peer, now);
   }
   own.window.observe(answer, !own.line.empty(), now);
   serve(sample.work, nullptr, now);
-  return *delay;
 }
 
 // Holding a connected peer's work delays the finding of its silence, so it takes all the evidence.
@@ -148,14 +159,39 @@ bool Admission::shows_a_jam(PeerKey late_peer, Instant now) {
          queued_.median_round_trip() >= kOnset / 2;
 }
 
-// The queue may have gone only because endpoints are sparing, so they stay so for a while.
+void Admission::note_sign(const Sample& sample, Duration delay, Instant now) {
+  constexpr Duration kLate = kLapse / 2;
+  if (sample.of == Sample::Of::bundle) return;
+  CardSigns::Signs& card = cards_.note_answer(sample.card, now - sample.took, now);
+  if (sample.took < kLate && now - card.late_at >= Witnesses::kBelievedFor) {
+    const PeerKey machine = sample.from.machine;
+    clear_cards_.at(static_cast<std::uint64_t>(machine) % clear_cards_.size()) = {machine,
+                                                                                  sample.card};
+  }
+  if (delay < kLate) return;
+  if (now - late_answer_at_ >= kStableAfter) {
+    earlier_late_answer_at_ = late_answer_at_;
+    late_answers_since_ = now;
+  }
+  card.late_at = late_answer_at_ = now;
+}
+
+// The search would find its peers by that, however full its other lanes are.
+bool Admission::has_a_clear_lane(PeerKey machine, Instant now) const {
+  const auto& [whose, clear] =
+      clear_cards_.at(static_cast<std::uint64_t>(machine) % clear_cards_.size());
+  const CardSigns::Signs card = cards_.of(clear);
+  return whose == machine && now - card.asked_at < Witnesses::kBelievedFor &&
+         now - card.late_at >= Witnesses::kBelievedFor;
+}
+
 void Admission::note_network(const Sample& sample, Duration delay, Instant now) {
   if (sample.of == Sample::Of::bundle) return;
   if (sample.of == Sample::Of::connect) queued_machines_.note(sample.from.machine, delay, now);
   if (delay < Window::kNoQueue) {
     queued_.shorten_to(std::max(sample.took, kFabricGrace));
   } else if (sample.of == Sample::Of::connect) {
-    queued_.note(sample.from.peer, sample.took, now);
+    queued_.note(witness_of(sample), sample.took, now);
     publish(is_queued_until_, queued_.agree_until());
   }
 }
@@ -164,7 +200,7 @@ void Admission::observe_dial(PeerKey card, Duration took, Duration round_trip, I
   const std::lock_guard lock(mutex_);
   bases_.weigh_loss(card, took, now);
   cards_.note_answer(card, now - round_trip, now);
-  took - round_trip < kAskAgain ? note_dial(card) : note_loss(card, now - took, now);
+  took - round_trip < kAskAgain ? setbacks_.note_dial() : note_loss(card, now - took, now);
 }
 
 // The dial that follows a lost one may be a second away, and by then the first contacts fail.
@@ -178,14 +214,8 @@ bool Admission::observe_silence(Work work, PeerKey machine, PeerKey card, Instan
   return true;
 }
 
-void Admission::note_dial(PeerKey card) {
-  for (Losses* each : {&losses_, &setbacks_, &cards_.entry_for(card).losses}) each->note_dial();
-}
-
 void Admission::note_loss(PeerKey card, Instant asked_at, Instant now) {
   CardSigns::Signs& signs = cards_.entry_for(card);
-  signs.losses.note_loss(asked_at, signs.resumed_at, now);
-  losses_.note_loss(asked_at, signs.resumed_at, now);
   // A jam begins as an outage does. But no queue has stood before it with no need for a limit.
   const bool had_stood = late_answers_since_ < asked_at - kTcpRecovery
                              ? asked_at - late_answer_at_ < Witnesses::kBelievedFor

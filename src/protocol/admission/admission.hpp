@@ -15,7 +15,7 @@
 #include "protocol/admission/base_delays.hpp"
 #include "protocol/admission/card_signs.hpp"
 #include "protocol/admission/line.hpp"
-#include "protocol/admission/machine_signs.hpp"
+#include "protocol/admission/losses.hpp"
 #include "protocol/admission/peer_count.hpp"
 #include "protocol/admission/queued_machines.hpp"
 #include "protocol/admission/window.hpp"
@@ -36,6 +36,8 @@ struct Demand {
   std::uint8_t amount = 0;
   /// It is at work beyond its first contact.
   bool is_established = false;
+  /// It is making that, and has waited.
+  bool is_late_contact = false;
 
   bool operator==(const Demand&) const = default;
 };
@@ -70,8 +72,6 @@ class Applicant : public Waiter {
 
   std::atomic<State> state_{State::none};
   Work work_{};
-  Addressee to_{};
-  Instant asked_at_{};
 };
 
 class Admission {
@@ -118,8 +118,7 @@ class Admission {
   /// Somebody waits for a place.
   [[nodiscard]] bool is_full(Work work) const { return intake(work).is_full; }
 
-  /// Returns the answer's delay, or the whole round trip if that is not known.
-  Duration observe(const Sample& sample, Instant now);
+  void observe(const Sample& sample, Instant now);
   /// TCP has connected to that card, so long after the dial, whatever was lost meanwhile.
   /// The kernel's `round_trip` is zero if it has none.
   void observe_dial(PeerKey card, Duration took, Duration round_trip, Instant now);
@@ -127,31 +126,6 @@ class Admission {
   /// that shows a loss, since the card has answered later questions, from behind a queue.
   [[nodiscard]] bool observe_silence(Work work, PeerKey machine, PeerKey card, Instant since,
                                      Instant now);
-
-  // silence.cpp: whether a silence is a full queue's doing, or an outage. The first three take no
-  // lock unless there has been a queue.
-  struct Congestion {
-    bool is_anywhere = false;  ///< The node has a limit, or loses packets behind a queue.
-    bool is_long = false;      ///< A queue on the way to that machine, when it last answered.
-    bool is_full = false;      ///< That queue loses packets, or is too long for a handshake.
-  };
-  [[nodiscard]] Congestion congestion(PeerKey machine, Instant now);
-  /// That machine has answered, with no round trip that could be measured.
-  void observe_sign(PeerKey machine, Instant now);
-  /// A process there has said nothing since it `spoke_at`. Returns up to when that is put down to a
-  /// queue, or zero.
-  [[nodiscard]] Instant excuse_silence(Addressee to, Instant spoke_at, Instant now);
-  /// The same, for a peer that has been out of reach since then. If a queue has formed meanwhile,
-  /// it may be the backlog of an outage that has ended, and a handshake is given time to pass it.
-  [[nodiscard]] Instant excuse_return(PeerKey machine, Instant since, Instant spoke_at,
-                                      Instant now);
-  /// What is left of the two seconds after this is time enough to try every lane.
-  static constexpr Duration kLongSilence = kPeerDeadline - 3 * kAskAgain;
-  /// An endpoint has had no sign from that machine `since` then, which is so long. Unless others
-  /// have, each peer there for which work has been held as long gets a place at once.
-  void report_silence(Addressee to, Instant since, Instant now);
-  /// By such reports, or never.
-  [[nodiscard]] Instant silent_since(PeerKey machine, Instant now);
 
  private:
   struct Intake {
@@ -179,19 +153,15 @@ class Admission {
     return intakes_[static_cast<std::size_t>(work)];
   }
   [[nodiscard]] std::optional<Duration> delay_in(const Sample& sample, Instant now);
+  [[nodiscard]] PeerKey witness_of(const Sample& sample);
   void note_network(const Sample& sample, Duration delay, Instant now);
   /// To a full queue. A lane that has failed loses them too, but makes no queue.
   [[nodiscard]] bool loses_dials(Instant now) const {
     return setbacks_.were_frequent(Witnesses::kBelievedFor, now) && sees_a_queue(now);
   }
-  void note_dial(PeerKey card);
   void note_loss(PeerKey card, Instant asked_at, Instant now);
   [[nodiscard]] bool shows_a_jam(PeerKey late_peer, Instant now);
-  [[nodiscard]] bool has_seen_a_queue(Instant now) const;
-  [[nodiscard]] bool have_many_been_late(Instant now) const;
-  [[nodiscard]] bool has_a_clear_lane(const MachineSigns::Signs& machine, Instant now) const;
-  [[nodiscard]] bool is_full(const MachineSigns::Signs& machine, Duration within,
-                             Instant now) const;
+  [[nodiscard]] bool has_a_clear_lane(PeerKey machine, Instant now) const;
   void note_sign(const Sample& sample, Duration delay, Instant now);
   void remove(Applicant& applicant);
   static void place(Intake& own, Applicant& applicant, const Applicant* asker);
@@ -203,9 +173,6 @@ class Admission {
   static constexpr Duration kOnset = kLapse;
   /// Fewer can all be asked several times a second, on any link that passes work at all.
   static constexpr int kPeersInAJam = 8;
-  /// Until a prompt answer shows otherwise. A queue may have grown too long to be measured, and
-  /// among thousands of peers a node meets each machine only every few seconds.
-  static constexpr Duration kQueueLasts = std::chrono::seconds(30);
   /// Four such round trips nearly use up the two seconds. Only contacts can wait for that, since
   /// a train dials only once, and so seldom shows loss.
   static constexpr Duration kHarmful = 4 * kLapse;
@@ -213,23 +180,23 @@ class Admission {
   std::mutex mutex_;
   std::array<Intake, 3> intakes_{Intake(kHarmful), Intake(kOnset), Intake(kOnset)};  // By Work.
   std::atomic<int> established_{0};
+  std::atomic<int> contacts_{0};  // That are late, whether or not their peers answer.
+  std::uint64_t connects_ = 0;
   Witnesses queued_;  // Of any queue in the network.
   std::atomic<Instant> is_queued_until_{};
   QueuedMachines queued_machines_;
-  MachineSigns signs_;
   CardSigns cards_;
-  PeerCount peers_behind_queues_{kQueueLasts};
-  Instant many_were_late_at_{};
-  std::array<Instant, 256> asked_in_silence_{};  // By a hash of the peer.
-  Instant late_answer_at_{};                     // From any machine,
-  Instant late_answers_since_{};                 // the first of that spell,
-  Instant earlier_late_answer_at_{};             // and the last of the one before.
-  PeerCount late_peers_;                         // In answering messages.
+  /// By a hash of the machine: its last card to be prompt that had not lately been late.
+  std::array<std::pair<PeerKey, PeerKey>, 512> clear_cards_{};
+  Instant late_answer_at_{};          // From any machine,
+  Instant late_answers_since_{};      // the first of that spell,
+  Instant earlier_late_answer_at_{};  // and the last of the one before.
+  PeerCount late_peers_;              // In answering messages.
   BaseDelays bases_;
   PeerKey queued_card_{};    // The last that was found behind a queue,
   Instant queue_seen_at_{};  // and when.
-  Losses losses_;
-  // The same, and each in an outage that no queue preceded, since one that follows is its backlog.
+  // Dials that were lost. Each counts in an outage that no queue preceded, since a queue that
+  // follows is its backlog.
   Losses setbacks_{0};  // A node may have begun in a jam.
 };
 

@@ -7,7 +7,6 @@
 #include <cstdint>
 #include <utility>
 
-#include "protocol/admission/losses.hpp"
 #include "protocol/admission/witnesses.hpp"
 #include "protocol/tuning.hpp"
 
@@ -22,7 +21,6 @@ class CardSigns {
     Instant answered_at{};
     Instant resumed_at{};  ///< Its first answer after its last long pause.
     Instant late_at{};     ///< When an answer last had a long delay.
-    Losses losses{};
   };
 
   [[nodiscard]] Signs of(PeerKey card) const {

@@ -37,14 +37,6 @@ class Line {
     leave(first);
     return first;
   }
-  /// Each peer's in order. `visit` may make the waiter leave.
-  template <typename Visit>
-  void for_each(const Visit& visit) {
-    for (auto turn = turns_.begin(); turn != turns_.end();) {
-      List<Waiter>& waiters = turn++->waiters;
-      for (auto at = waiters.begin(); at != waiters.end();) visit(*at++);
-    }
-  }
   [[nodiscard]] bool empty() const { return turns_.empty(); }
 
  private:

@@ -7,15 +7,10 @@ namespace stile::protocol {
 namespace {
 
 using Of = Admission::Sample::Of;
-using Order = SharedDeadline::Member::Order;
 
 /// A contact has four steps, and each may take nearly a timeout.
 constexpr int kTimeoutsWithoutProgress = 4;
 constexpr int kMostRetries = 2;
-/// By then a search has dialled every lane, the fallback too.
-constexpr Duration kFirstRound = kLongestDoubt + kHeartbeat;
-/// Among thousands of peers, a machine's last answer may be all that is known of its queue.
-constexpr Duration kGraceBehindAnOldQueue = 400ms;
 /// Time for TCP to retransmit three times, behind a queue that doubles its timeout.
 constexpr Duration kGraceInAJam = 3s;
 /// A first contact covers at most so many pieces, which is two blocks with their adds.
@@ -23,26 +18,21 @@ constexpr std::uint64_t kContactPieces = 66;
 /// A train counts for its blocks, but no single one makes a node busy.
 constexpr std::uint64_t kBlockBytes = 2 << 20;
 constexpr std::uint64_t kMostBlocksCounted = 4;
+constexpr Duration kBeyondADelayedAck = 60ms;
 /// A train is timed over so much, or so long.
 constexpr std::uint32_t kLapBytes = 256 << 10;
 constexpr Duration kLongestLap = 500ms;
 
 }  // namespace
 
-bool Turn::follow(Instant now, HasUnreadBytes has_unread_bytes) {
+bool Turn::follow(Instant now) {
   if (is_unsettled()) settle(now);
-  if (deadline_.order() == Order::fail) {
-    origin_.give_up(has_unread_bytes);
-    deadline_.leave(now);
-    settle(now);
-  }
   if (!origin_.has_work()) return false;
   const bool was_released = advance(now);
   if (is_making_contact() && !origin_.is_connected())
     contact_end_ = std::min(origin_.queue().tail(), origin_.floor() + kContactPieces);
   note_first_dial();
-  spare_dials(now);
-  if (origin_.is_waiting()) judge_silence(now);
+  origin_.set_grace(grace(now));
   count_as(weigh(now));
   return was_released;
 }
@@ -60,73 +50,16 @@ Duration Turn::grace(Instant now) const {
   return admission_.grace(to_.machine, now);
 }
 
-// Where the way is not known to be full, every lane has its try first. A queue that loses nothing
-// only asks for time. A train's silences are for its loss detector to judge, once it has connected.
-void Turn::spare_dials(Instant now) {
-  const bool is_short = kind_ != Work::train;
-  const bool is_silent = origin_.is_waiting() && now - origin_.silent_since() >= kFirstRound;
-  const bool searches = !origin_.is_connected() || kind_ == Work::contact ||
-                        (kind_ == Work::message && admission_.is_limited(kind_));
-  const Admission::Congestion queue = searches && (is_short || is_silent)
-                                          ? admission_.congestion(to_.machine, now)
-                                          : Admission::Congestion{};
-  const Duration usual = grace(now);
-  const bool has_forgotten = usual == 0ns && is_short && queue.is_long && !queue.is_full;
-  origin_.set_grace(has_forgotten ? kGraceBehindAnOldQueue : usual);
-  origin_.set_sparing(queue.is_full || (queue.is_anywhere && is_silent));
-}
-
-// Behind a full queue two seconds may not hold a few round trips and a lost packet, so the clock is
-// the machine's. But a dead process's host refuses dials.
-void Turn::judge_silence(Instant now) {
-  if (held_at_ != kNever) follow_machine(now);
-  if (now - origin_.silent_since() < kLapse) return;
-  spoke_at_ = std::max({spoke_at_, origin_.spoke_at(), origin_.silent_since()});
-  if (origin_.fails_at() - now > kLastChance + kLapse || origin_.is_refused()) return;
-  if (kind_ != Work::train || !origin_.is_connected())
-    origin_.handle_siblings_proof(admission_.excuse_silence(to_, spoke_at_, now));
-  if (dialled_since_ == origin_.moved_at() && !was_reached_)
-    origin_.handle_siblings_proof(
-        admission_.excuse_return(to_.machine, dialled_since_, origin_.spoke_at(), now));
-  const Instant since = std::max(origin_.silent_since(), origin_.heard_at());
-  if (now - since >= Admission::kLongSilence &&
-      (admission_.is_limited(kind_) || held_at_ != kNever ||
-       admission_.congestion(to_.machine, now).is_long))
-    admission_.report_silence(to_, since, now);
-}
-
-// The time that it was held counts if its whole machine was silent, until anybody there answers.
-void Turn::follow_machine(Instant now) {
-  const Instant since = admission_.silent_since(to_.machine, now);
-  if (since != kNever && deadline_.peer_heard_at() <= since) {
-    if (asking_since_ == kNever) asking_since_ = origin_.silent_since();
-    origin_.share_silence(std::max(since, held_at_), now);
-    deadline_.backdate();
-  } else if (asking_since_ != kNever) {
-    origin_.handle_siblings_proof(std::exchange(asking_since_, kNever));
-  }
-}
-
-// Work for a silent machine would only keep its place from others.
-bool Turn::take_place(Instant now) {
-  if (admission_.silent_since(to_.machine, now) == kNever) return start(Phase::placed, now);
-  admission_.leave(*this, now);
-  return start(without_a_place(), now);
-}
-
 bool Turn::advance(Instant now) {
   if (follow_kind(now)) return ask(now);
   if (kind_ == Work::message && (phase_ != Phase::held || must_move_on()))
     return pace_messages(now);
   switch (phase_) {
     case Phase::held:
-      if (state() == State::placed) return take_place(now);
-      if (deadline_.order() == Order::ask) {
-        admission_.leave(*this, now);
-        return start(without_a_place(), now);
-      }
-      deadline_.begin_hold(now);  // Anew, after a reset.
-      return false;
+      if (state() == State::placed) return start(Phase::placed, now);
+      if (!origin_.must_dial()) return false;
+      admission_.leave(*this, now);
+      return start(without_a_place(), now);
     case Phase::placed:
       watch_place(now);
       return false;
@@ -154,7 +87,6 @@ bool Turn::pace_messages(Instant now) {
 }
 
 void Turn::establish(Instant now) {
-  held_at_ = kNever;
   if (kind_ == Work::contact) kind_ = Work::message;
   enter(Phase::established, now);
 }
@@ -181,12 +113,8 @@ bool Turn::ask(Instant now) {
   if (phase_ != Phase::held) {
     if (phase_ == Phase::free && retries_ < kMostRetries) ++retries_;
     enter(Phase::held, now);
-    held_at_ = now;
-    asking_since_ = kNever;
-    deadline_.retract_question(now);
   }
   origin_.hold();
-  deadline_.begin_hold(now);
   return false;
 }
 
@@ -214,10 +142,7 @@ void Turn::note_first_dial() {
     if (first == nullptr) return;
     dialled_since_ = origin_.moved_at();
     first_card_ = card_on(first->lane);
-    was_reached_ = false;
   }
-  const Instant heard_at = origin_.heard_at();
-  was_reached_ |= heard_at != Instant{} && heard_at - dialled_since_ < kStableAfter;
 }
 
 // The kernel of a process that is stopped still acknowledges. In a jam its answer is as likely
@@ -251,7 +176,6 @@ bool Turn::may_try_later(Instant now) const {
 }
 
 void Turn::settle(Instant now) noexcept {
-  deadline_.leave_if_done(now);
   // Only follow() may set the origin going again.
   if (must_move_on()) return handle_placed();
   if (origin_.has_work() && !has_made_contact()) return;
@@ -259,8 +183,7 @@ void Turn::settle(Instant now) noexcept {
   if (origin_.has_work()) return establish(now);
   enter(Phase::idle, now);
   retries_ = 0;
-  held_at_ = kNever;
-  was_placed_ = was_welcomed_ = false;
+  was_placed_ = false;
   dials_ = Dials::unknown;
   count_as({});
   std::ignore = origin_.release();
@@ -283,11 +206,13 @@ Demand Turn::weigh(Instant now) const {
         .is_established = (admission_.is_wary(Work::contact) || admission_.is_wary(Work::train)) &&
                           (!origin_.is_waiting() || now - origin_.silent_since() < kStableAfter)};
   }
+  const bool is_late = phase_ == Phase::held || now - since_ >= kSlowestTick;
   if (!admission_.is_wary(kind_) || (phase_ != Phase::held && origin_.heard_at() == Instant{}))
-    return {};
+    return {.is_late_contact = is_late};
   return {.work = kind_,
-          .amount = static_cast<std::uint8_t>(std::clamp<std::uint64_t>(
-              origin_.open_bytes() / kBlockBytes, 1, kMostBlocksCounted))};
+          .amount = static_cast<std::uint8_t>(
+              std::clamp<std::uint64_t>(origin_.open_bytes() / kBlockBytes, 1, kMostBlocksCounted)),
+          .is_late_contact = is_late};
 }
 
 void Turn::count_as(Demand demand) {
@@ -296,7 +221,6 @@ void Turn::count_as(Demand demand) {
 
 void Turn::handle_connected(PeerKey card, Duration took, Duration round_trip, Instant now) {
   if (round_trip > 0ns) admission_.observe({Of::connect, kind_, to_, card, round_trip}, now);
-  if (round_trip == 0ns) admission_.observe_sign(to_.machine, now);
   // The first to get through may have followed others that were lost. Another card may have failed.
   const Instant since = origin_.moved_at();
   const bool follows_a_loss = origin_.is_waiting() && origin_.heard_at() == Instant{} &&
@@ -322,6 +246,19 @@ std::optional<Duration> Turn::time_answer(const OriginChannel& channel) const {
   return now - asked_at;
 }
 
+// Connected endpoints seldom dial, so a late answer has the kernel's own round trip looked at. No
+// process can lengthen that by more than a delayed acknowledgement.
+std::optional<Duration> Turn::time_queue(const OriginChannel& channel) {
+  if (kind_ != Work::message || !channel.is_up() || !channel.heard.an_answer()) return std::nullopt;
+  const Instant now = channel.heard.at();
+  const Instant asked_at = origin_.proved_at();
+  if (asked_at <= sampled_at_ || now - asked_at < kLapse) return std::nullopt;
+  const Duration trip = std::min(tcp_state(channel).round_trip, now - asked_at);
+  if (trip > kBeyondADelayedAck) return trip;
+  if (!is_news(now)) sampled_at_ = now;
+  return std::nullopt;
+}
+
 // Only time in which it had a bundle to send counts, so a caller that is slow shows nothing.
 std::optional<Duration> Turn::time_bundle(Instant now) {
   if (!is_making_contact()) return std::nullopt;
@@ -340,13 +277,8 @@ std::optional<Duration> Turn::time_bundle(Instant now) {
 
 void Turn::observe(PeerKey card, Duration took, const OriginChannel& channel) {
   const Instant now = sampled_at_ = channel.heard.at();
-  const Duration delay = admission_.observe(
-      {times_bundles(channel) ? Of::bundle : Of::answer, kind_, to_, card, took}, now);
-  // A queue that has used up most of the two seconds leaves no time for a lost packet. Only the
-  // first welcome counts, since a path can pass handshakes and nothing else.
-  if (is_making_contact() && !channel.heard.an_answer() && !std::exchange(was_welcomed_, true) &&
-      delay >= kLapse && admission_.sees_a_queue(now))
-    origin_.handle_siblings_proof(channel.dial.greeted_at());
+  admission_.observe({times_bundles(channel) ? Of::bundle : Of::answer, kind_, to_, card, took},
+                     now);
 }
 
 }  // namespace stile::protocol

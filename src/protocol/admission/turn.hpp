@@ -3,39 +3,31 @@
 // A *first contact* needs one. That is work which begins with no connection, until what was issued
 // by the time it connected is done. After that the endpoint is *established*. Its trains are never
 // held, and its messages only on a jammed link, where it has a place for one flight at a time.
-// One that waits for a place is *held*. It has no timer and dials nothing, and its two seconds are
-// its peer's (search/shared_deadline.hpp).
+// One that waits for a place is *held*. It has no timer and dials nothing, and the Watch keeps its
+// two seconds.
 #pragma once
 
 #include <optional>
 
 #include "protocol/admission/admission.hpp"
 #include "protocol/origin.hpp"
-#include "protocol/search/shared_deadline.hpp"
 
 namespace stile::protocol {
 
 /// A driver derives from it to be woken, and calls it under the lock that the origin needs.
 class Turn : public Applicant {
  public:
-  using HasUnreadBytes = bool (*)(const OriginChannel&);
-
-  Turn(Origin& origin, Admission& admission, Addressee to, SharedDeadline& peer)
-      : origin_(origin), admission_(admission), to_(to), deadline_(*this, peer) {}
+  Turn(Origin& origin, Admission& admission, Addressee to)
+      : origin_(origin), admission_(admission), to_(to) {}
 
   /// Before Origin::handle_issued(), before each Origin::handle_timeout(), and when woken. If it
   /// returns true, Origin::handle_issued() must follow, though nothing has been issued.
-  bool follow(Instant now, HasUnreadBytes has_unread_bytes = nullptr);
-  /// After each Origin::handle_timeout() that found it at work.
-  void confer(Instant now) { deadline_.confer(now); }
+  bool follow(Instant now);
   /// After every call of the origin's: true if settle() has something to do.
   [[nodiscard]] bool is_unsettled() const {
-    return phase_ != Phase::idle &&
-           (!origin_.has_work() || has_made_contact() || deadline_.is_done() || must_move_on());
+    return phase_ != Phase::idle && (!origin_.has_work() || has_made_contact() || must_move_on());
   }
   void settle(Instant now) noexcept;
-  /// It has other lanes now. The old peer must still exist.
-  void move_to(SharedDeadline& peer, Instant now) { deadline_.move_to(peer, now); }
 
   /// TCP has connected, so long after the dial, to a card that is known to be the peer's own. The
   /// kernel's `round_trip` is zero if it has none.
@@ -45,10 +37,16 @@ class Turn : public Applicant {
   /// After the origin has read from that channel. `card()` is seldom asked.
   template <typename GetCard>
   void handle_read(const OriginChannel& channel, const GetCard& card) {
+    if (const std::optional<Duration> trip = time_queue(channel))
+      admission_.observe({Admission::Sample::Of::connect, kind_, to_, card(), *trip},
+                         channel.heard.at());
     const std::optional<Duration> took =
         times_bundles(channel) ? time_bundle(channel.heard.at()) : time_answer(channel);
     if (took) observe(card(), *took, channel);
   }
+
+  /// Its answers are another peer's from now on. It keeps a place that it has, or waits for.
+  void redirect(Addressee to) { to_ = to; }
 
   /// Since when its work has waited for a place, or kNever.
   [[nodiscard]] Instant held_since() const { return origin_.is_set_aside() ? since_ : kNever; }
@@ -64,10 +62,7 @@ class Turn : public Applicant {
     count_as({});
   }
   /// Before the derived part is destroyed, since other threads wake it through that.
-  void withdraw() {
-    admission_.leave(*this, {});
-    deadline_.leave({});
-  }
+  void withdraw() { admission_.leave(*this, {}); }
 
  private:
   enum class Phase : std::uint8_t {
@@ -79,15 +74,6 @@ class Turn : public Applicant {
   };
   /// What is known of those of the present attempt.
   enum class Dials : std::uint8_t { unknown, are_refused, are_lost };
-
-  class Share final : public SharedDeadline::Member {
-   public:
-    Share(Turn& turn, SharedDeadline& peer) : Member(turn.origin_, peer), turn_(turn) {}
-
-   private:
-    void handle_order() noexcept override { turn_.handle_placed(); }
-    Turn& turn_;
-  };
 
   [[nodiscard]] bool is_making_contact() const {
     return kind_ != Work::message && (phase_ == Phase::free || phase_ == Phase::placed);
@@ -106,10 +92,6 @@ class Turn : public Applicant {
   }
   void establish(Instant now);
   [[nodiscard]] Duration grace(Instant now) const;
-  void spare_dials(Instant now);
-  void judge_silence(Instant now);
-  void follow_machine(Instant now);
-  [[nodiscard]] bool take_place(Instant now);
   [[nodiscard]] bool advance(Instant now);
   [[nodiscard]] bool follow_kind(Instant now);
   [[nodiscard]] bool ask(Instant now);
@@ -127,6 +109,7 @@ class Turn : public Applicant {
   }
   // Each gives nothing unless it has a sample that is worth reporting.
   [[nodiscard]] std::optional<Duration> time_answer(const OriginChannel& channel) const;
+  [[nodiscard]] std::optional<Duration> time_queue(const OriginChannel& channel);
   [[nodiscard]] std::optional<Duration> time_bundle(Instant now);
   [[nodiscard]] bool is_news(Instant now) const;
   void observe(PeerKey card, Duration took, const OriginChannel& channel);
@@ -136,23 +119,17 @@ class Turn : public Applicant {
   Demand demand_;  // What it has added to the admission's.
   Dials dials_ = Dials::unknown;
   bool was_placed_ = false;
-  bool was_welcomed_ = false;
-  bool was_reached_ = false;  // By TCP, in good time for a handshake.
   std::uint8_t retries_ = 0;
   std::uint32_t lap_bytes_ = 0;  // What the origin had settled
   Instant lap_at_ = kNever;      // when it last had a whole bundle to go, or never.
   Origin& origin_;
   Admission& admission_;
-  const Addressee to_;
-  Share deadline_;
+  Addressee to_;
   Sequence contact_end_ = Sequence::none;
-  Instant since_{};                // When its phase began.
-  Instant sampled_at_{};           // The last answer that was reported.
-  Instant spoke_at_{};             // The peer's process, as of its last silence.
-  Instant held_at_ = kNever;       // When its present work last had to wait for a place.
-  Instant asking_since_ = kNever;  // Its own silence, while it goes by its machine's.
-  Instant dialled_since_{};        // The wait in which
-  PeerKey first_card_{};           // its first dial went there.
+  Instant since_{};          // When its phase began.
+  Instant sampled_at_{};     // The last answer that was reported.
+  Instant dialled_since_{};  // The wait in which
+  PeerKey first_card_{};     // its first dial went there.
 };
 
 }  // namespace stile::protocol

@@ -6,12 +6,10 @@
 #include <array>
 #include <cstdint>
 
+#include "protocol/ids.hpp"
 #include "values/time.hpp"
 
 namespace stile::protocol {
-
-/// Tells peers apart, or their cards. Two that are equal by chance only share their turns.
-enum class PeerKey : std::uint64_t {};
 
 class Witnesses {
  public:

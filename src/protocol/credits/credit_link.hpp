@@ -3,18 +3,14 @@
 
 #include <cstdint>
 
+#include "protocol/waker.hpp"
+
 namespace stile::protocol {
 
 class CreditScheduler;
 
 /// A bit for each of a node's fabric lanes that share one card.
 using CardLanes = std::uint16_t;
-
-/// Has a driver's task run soon. Any thread may call it, with any lock held.
-struct Waker {
-  void (*call)(void* driver) = nullptr;
-  void* driver = nullptr;
-};
 
 struct CreditLink {
   CreditScheduler* scheduler = nullptr;  ///< Null within one machine, where there is no link.

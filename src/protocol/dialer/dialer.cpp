@@ -13,25 +13,26 @@ using State = OriginChannel::State;
 /// on a failover needs none.
 constexpr std::uint8_t kSteadyUse = 64;
 
-/// Behind queues, which make round trips long, TCP is most likely about to retransmit. A lane whose
-/// work has moved is not missed, and may have a third try, which takes as long as the first two.
-Instant may_recover_until(const Path& lane, Duration rtt, Instant now) {
+}  // namespace
+
+// Behind queues, which make round trips long, TCP is most likely about to retransmit. A lane whose
+// work has moved is not missed, and may have a third try, which takes as long as the first two.
+Instant Dialer::may_recover_until(const Path& lane, Duration rtt, Instant now) {
   if (!lane.is_up()) return {};
   return std::min(now, lane.current->mute_since()) +
          std::min(kTimeoutsPerReplacement * rtt, lane.works() ? kTcpRecovery : 2 * kTcpRecovery);
 }
 
-/// Whether a replacement that has run out of time is the better one to keep. Otherwise a
-/// connection from before an outage would stay, and between slow nodes none of its
-/// replacements would live long enough to finish a handshake.
-bool has_overtaken(const OriginChannel& replacement, const OriginChannel& current, Instant now) {
+// Whether a replacement that has run out of time is the better one to keep. Otherwise a
+// connection from before an outage would stay, and between slow nodes none of its
+// replacements would live long enough to finish a handshake.
+bool Dialer::has_overtaken(const OriginChannel& replacement, const OriginChannel& current,
+                           Instant now) {
   if (replacement.state != State::greeting) return false;
   if (current.state == State::dialling) return true;
   return (current.is_up() ? current.mute_since() : current.dial.greeted_at()) <=
          now - kPeerDeadline / 2;
 }
-
-}  // namespace
 
 void Dialer::reshape(const std::vector<bool>& fallbacks, Instant now) {
   while (paths_.lanes().size() < fallbacks.size()) paths_.add_lane();
@@ -46,22 +47,56 @@ void Dialer::reshape(const std::vector<bool>& fallbacks, Instant now) {
     while (lane.gone && lane.current != nullptr) paths_.hang_up(*lane.current);
   }
   for (const auto& channel : paths_.channels()) {
-    if (is_parallel_dial(*channel) && paths_[channel->lane].gone) paths_.hang_up(*channel);
+    if (channel->dial.renewal_ && !channel->is_closed() && paths_[channel->lane].gone)
+      paths_.hang_up(*channel);
   }
   STILE_RARE_IF(led_by_fallback_, "lanes: the lane given is a fallback");
   choose_carriers(now);
 }
 
 Instant Dialer::tend(const Times& times) {
+  const Instant now = times.now;
   Instant next = end_turns(times);
-  paths_.keep_to(std::nullopt);
-  if (!waits_at_the_target(times) && !tend_one_lane(times)) {
-    if (tend_while_saturated(times)) return next;
-    tend_freely(times);
-    next = std::min(next, send_parallel_dials(times.now));
+  for (const auto& channel : paths_.channels()) {
+    if (channel->dial.renewal_ && !channel->is_closed() && now - channel->last_step() >= kLeaseTerm)
+      paths_.hang_up(*channel);
   }
-  recall_parallel_dials(times.now);
+  paths_.keep_to(std::nullopt);
+  if (!is_answered(times)) {
+    next = std::min(next, search(times));
+  } else if (keeps_to_one_lane()) {
+    tend_one_lane(times);
+  } else if (needs_every_lane() || times.standing.queue == 0ms ||
+             watched_.look(now).restraint == 0ns) {
+    // A full link has no room for lanes that short work can do without.
+    tend_freely(times);
+  }
+  choose_carriers(now);
   return next;
+}
+
+// Work moves, or some connection has answered since it stopped, and owes nothing that is overdue.
+bool Dialer::is_answered(const Times& times) const {
+  const Duration timeout = std::min(times.probe_timeout, kLongestDoubt);
+  const bool moves = times.now - times.waiting_since < timeout;
+  return std::ranges::any_of(paths_.all(), [&](const Path& path) {
+    if (!path.works()) return false;
+    const OriginChannel& channel = *path.current;
+    const bool is_overdue = channel.mute_since() <= times.now - timeout;
+    return moves || (channel.heard.an_answer() && channel.heard.at() > times.waiting_since &&
+                     (!is_overdue || times.now - channel.heard.at() < kSlowestTick));
+  });
+}
+
+void Dialer::observe_timer(Duration late) {
+  own_lag_ = std::max(late, own_lag_ / 2);
+  if (own_lag_ < kUsualLag) own_lag_ = {};
+}
+
+Watch::Lanes Dialer::all_lanes() const {
+  Watch::Lanes lanes;
+  for (const Path& lane : paths_.lanes()) lanes[index_of(lane)] = !lane.gone;
+  return lanes;
 }
 
 std::size_t Dialer::preferred_lane() const {
@@ -69,29 +104,15 @@ std::size_t Dialer::preferred_lane() const {
          std::max<std::size_t>(std::ranges::count(paths_.lanes(), false, &Path::fallback), 1);
 }
 
-Path* Dialer::first_lane() const {
-  Path* const in_use = best_lane(
-      Kind::fabric, [](const Path& lane) { return !lane.fallback && lane.current != nullptr; });
-  if (in_use != nullptr) return in_use;
-  return best_lane(Kind::fabric, [](const Path& lane) { return !lane.fallback; });
-}
-
 void Dialer::tend_freely(const Times& times) {
   const Instant now = times.now;
-  end_search_if_led();
   if (!is_wide() && one_lane_will_do(times)) {
     STILE_RARE("lanes: one lane will do");
-    tend_lane(*first_lane(), now);
-    return choose_carriers(now);
+    return;
   }
-  const bool fell_silent = !is_wide() && fabric_works();
-  search();
-  // Behind a queue only one goes, and an incast must not all choose the same.
-  if (Path* const first = first_lane(); first != nullptr && is_behind_a_queue(*first))
-    tend_lane(*first, now);
+  widen_to_fabric();
   for (Path& lane : paths_.lanes()) {
     if (!lane.fallback) tend_lane(lane, now);
-    if (fell_silent && lane.current != nullptr) lane.current->dial.relief_ = true;
   }
   judge_fabric(now, times.waiting_since);
   if (needs_fallback(times)) {
@@ -101,28 +122,23 @@ void Dialer::tend_freely(const Times& times) {
     }
   }
   choose_carriers(now);
-  // On a saturated node, to dial it again would add several long rounds to a failover.
-  if (is_saturated() || now - times.waiting_since >= kLapse) return;
+  // On a node that lags, to dial it again would add several long rounds to a failover.
+  if (own_lag_ > kSlowestTick || now - times.waiting_since >= kLapse) return;
   // An acknowledgement of other lanes' work may be on its way by the fallback.
   if (now - fallback_needed_at_ >= kStableAfter && release_fallbacks()) paths_.probe_all(now);
 }
 
+// One that answers and moves no work may pass only small packets. And a fallback is only
+// for the work that has needed it. But behind a queue, it is likelier that TCP has yet to
+// repeat a packet.
 bool Dialer::one_lane_will_do(const Times& times) const {
-  const auto is_in_use = [](const Path& lane) { return lane.fallback && lane.current != nullptr; };
-  const Path* const lane = first_lane();
-  if (lane == nullptr || given_up_ || times.now < fabric_distrusted_until_ ||
-      std::ranges::any_of(paths_.lanes(), is_in_use))
-    return false;
-  Instant since = times.waiting_since;
-  // More dials would only add to it.
-  Duration own_wait = std::min(own_delay(), kFabricGrace);
-  if (const OriginChannel* const channel = lane->current) {
-    const Dial& dial = channel->dial;
-    if (dial.awaits_thread_) own_wait = kFabricGrace;
-    since =
-        std::max({since, dial.began_at_ + dial.took_, std::min(channel->last_step(), times.now)});
-  }
-  return times.now - since < std::max({times.probe_timeout, own_wait, least_handshake_timeout()});
+  const auto is_enough = [&](const Path& lane) {
+    return lane.works() && (!lane.fallback || deliveries_ == 0);
+  };
+  return std::ranges::any_of(paths_.lanes(), is_enough) && times.now >= fabric_distrusted_until_ &&
+         times.now - std::max(times.waiting_since, search_ ? search_->dialled_at : Instant{}) <
+             std::max<Duration>(times.standing.queue > 0ms ? kPeerDeadline : kLongestDoubt,
+                                kTimeoutsPerReplacement * paths_.min_rtt());
 }
 
 void Dialer::handle_delivered(const OriginChannel& channel, const Flight& flight) {
@@ -132,23 +148,19 @@ void Dialer::handle_delivered(const OriginChannel& channel, const Flight& flight
 }
 
 OriginChannel* Dialer::tend_lane(Path& lane, Instant now) {
-  if (lane.gone || waits_for_a_descriptor(lane)) return nullptr;
-  // With no lane up, the dial may be near the head of a slow peer's queue, and the
-  // endpoint's own deadline will do.
-  if (lane.current != nullptr && !lane.is_up() && paths_.any_up() &&
+  if (lane.gone || waits_for_its_node(lane)) return nullptr;
+  if (lane.current != nullptr && !lane.is_up() &&
       now - lane.current->dial.began_at_ > std::max(kPeerDeadline, own_delay())) {
     STILE_RARE("lanes: dial timed out");
     lose(*lane.current, now);
   }
-  if (now < next_dial_at(lane, now)) return nullptr;
+  if (now < lane.redials.retry_at_) return nullptr;
+  STILE_RARE_IF(lane.current == nullptr, "lanes: one is dialled beside one that works");
   if (lane.current == nullptr) return &add_dial(lane, now);
   if (!is_time_for_a_replacement(lane, now)) return nullptr;
-  if (lane.replacement != nullptr && has_overtaken(*lane.replacement, *lane.current, now)) {
+  if (lane.replacement != nullptr && has_overtaken(*lane.replacement, *lane.current, now))
     give_way_to_replacement(lane, now);
-  } else if (lane.replacement != nullptr && lane.replacement->state != State::dialling) {
-    paths_.hang_up(*lane.replacement);
-  }
-  // One that has not said hello goes on as a parallel dial.
+  if (lane.replacement != nullptr) paths_.hang_up(*lane.replacement);
   return &add_dial(lane, now);
 }
 
@@ -170,73 +182,42 @@ Duration Dialer::longest_timeout() const {
 
 bool Dialer::is_time_for_a_replacement(const Path& lane, Instant now) const {
   const Instant since = lane.current->mute_since();
-  if (since == kNever || waits_in_backlog(lane) || now < advances_until(lane)) return false;
-  const bool heard = hears_the_peer(now);
   // It is to lose its work first, or each new connection might take that, and lose it as well.
-  if (heard && lane.works()) return false;
+  if (since == kNever || lane.works()) return false;
   const Duration timeout = longest_timeout();
-  // If no lane is heard, the deadline may hang on this one.
-  if (now < may_recover_until(lane, timeout, now) && (heard || now - since < kTcpRecovery / 2))
-    return false;
+  if (now < may_recover_until(lane, timeout, now)) return false;
 
-  // The longer it has been gone, the less the hurry. A peer that is not heard may only be busy.
-  Duration pause = heard ? std::clamp((now - since) / 32, kSlowestTick, kAskAgain) : kAskAgain;
-  pause = std::max(pause, own_delay());
-  const Duration handshake = kRoundTripsPerDial * paths_.min_rtt();
-  if (lane.replacement == nullptr) {
-    // A full queue drops all the dials that come at one moment, so the next ones are spread out.
-    const Duration stagger = kAskAgain * raw(lane.current->lane) / std::ssize(paths_.lanes());
-    return now - since >= std::max(pause, handshake) + (heard || lane.is_up() ? 0ns : stagger);
-  }
-  // Replacements that were replaced in mid-handshake would never win. A peer that has not been met
-  // may be behind any queue.
-  const Duration queued = std::max(handshake, timeout == 0ns ? kLongestTimeout : timeout);
-  const OriginChannel& replacement = *lane.replacement;
-  const Duration trip = replacement.state == State::dialling
-                            ? 0ns
-                            : replacement.last_step() - replacement.dial.began_at_;
-  // Our own stops are no round trip. But they may have come before this dial.
-  const Duration stopped = clock_.since() - clock_.since_but_for_stops();
-  const Duration guess = std::min(trip / 2, std::max((trip - stopped) / 2, kLongestDial));
-  const Duration welcome =
-      with_margin(lane.is_measured() ? std::min(trip, lane.rtt.least_ever()) : guess);
-  return now - std::max(since, replacement.last_step()) >= std::max({pause, welcome, queued});
+  // The longer it has been gone, the less the hurry. A lane may be longer than the others, and a
+  // handshake that was replaced in the middle would never win.
+  const OriginChannel& newest = lane.replacement != nullptr ? *lane.replacement : *lane.current;
+  const Instant stepped_at = newest.is_up() ? since : std::max(since, newest.last_step());
+  const Duration so_far = newest.is_up() ? 0ns : stepped_at - newest.dial.began_at_;
+  const Duration trip = std::max(paths_.min_rtt(), lane.rtt.least_ever());
+  return now - stepped_at >=
+         std::max({std::clamp((now - since) / 32, kSlowestTick, kAskAgain), own_delay(),
+                   kRoundTripsPerDial * trip, std::min(2 * so_far, kTcpRecovery),
+                   2 * target_lag_.delay(), lane.replacement != nullptr ? timeout : 0ns});
 }
 
-OriginChannel* Dialer::dial(Path& lane, Instant now) {
+OriginChannel& Dialer::add_dial(Path& lane, Instant now) {
+  if (!search_) search_ = std::make_unique<Search>();
   lane.generation = successor(lane.generation);
-  const LaneId id{static_cast<std::uint8_t>(&lane - paths_.lanes().data())};
+  const LaneId id{static_cast<std::uint8_t>(index_of(lane))};
   OriginChannel& channel = paths_.add_channel(id, lane.generation, now);
   channel.dial.spare_ =
       !lane.fallback && lane.redials.failures_ > 0 && lane.current == nullptr && fabric_works();
   channel.dial.replacement_ = lane.current != nullptr;
-  channel.dial.returning_ = std::exchange(lane.redials.beckons_, false);
-  if (channel.dial.returning_) channel.dial.turn_ = Turn::promising;
-  note_dials(lane).dialled_at = now;
   channel.dial.urgent_ = !hears_the_peer(now);
-  channel.dial.retry_ = std::exchange(lane.redials.gave_back_, false) || lane.current != nullptr;
   if (channel.dial.urgent_ && now >= unheard_from(clock_.since()))
     channel.dial.need_ = Dial::Need::long_shot;
-  return &channel;
-}
-
-OriginChannel& Dialer::add_dial(Path& lane, Instant now) {
-  OriginChannel* const channel = dial(lane, now);
-  (lane.current == nullptr ? lane.current : lane.replacement) = channel;
-  return *channel;
+  search_->lanes.at(raw(id)) = search_->dialled_at = now;
+  search_->has_given_back = search_->is_resting = search_->is_turned_away = false;
+  (lane.current == nullptr ? lane.current : lane.replacement) = &channel;
+  return channel;
 }
 
 void Dialer::dial_renewal(LaneId lane, Instant now) {
   paths_.add_channel(lane, Generation::none, now).dial.renewal_ = true;
-}
-
-Dialer::Dials Dialer::dials(const Path& lane) const {
-  return history_ ? history_->lanes.at(&lane - paths_.lanes().data()) : Dials{};
-}
-
-Dialer::Dials& Dialer::note_dials(const Path& lane) {
-  if (!history_) history_ = std::make_unique<History>();
-  return history_->lanes.at(&lane - paths_.lanes().data());
 }
 
 void Dialer::handle_welcome(OriginChannel& channel, const wire::Welcome& welcome, Instant now) {
@@ -244,6 +225,7 @@ void Dialer::handle_welcome(OriginChannel& channel, const wire::Welcome& welcome
   const wire::Verdict verdict = welcome.verdict;
   Path& path = paths_[channel];
   paths_.observe_rtt(path, now - std::min(now, channel.dial.greeted_at_));
+  watched_.note_step(std::min(now, channel.dial.greeted_at_));
   if (&channel == path.replacement && verdict == wire::Verdict::welcome_but_busy && path.is_up()) {
     // Busy is not dead, and replacing the connection would only add to the load.
     STILE_RARE("lanes: busy connection kept");
@@ -269,21 +251,21 @@ void Dialer::handle_welcome(OriginChannel& channel, const wire::Welcome& welcome
       paths_.hang_up(channel);
       return;
     }
+    // Its work would begin anew. That is free only once the deadline may hang on it.
+    const Instant needed_at = clock_.since() + kPeerDeadline / 2;
+    if (now < needed_at && path.works() && !path.current->flights.empty() &&
+        !paths_.can_afford_to_leave(path, path.current->mute_since(), now)) {
+      path.redials.retry_at_ = needed_at;
+      paths_.hang_up(channel);
+      return;
+    }
   }
   if (&channel == path.replacement) {
     STILE_RARE("lanes: replacement wins");
     give_way_to_replacement(path, now);
   } else if (path.replacement != nullptr) {
-    // The replacement's handshake would have been waited for, and this one is further on.
-    if (const OriginChannel& replacement = *path.replacement;
-        replacement.has_connected() && replacement.state == State::dialling) {
-      const Instant at = replacement.heard.at();
-      const Duration trip = std::min(at - replacement.dial.began_at_, path.rtt.least_ever());
-      wait_for(replacement, at + with_margin(2 * trip), trip, at);
-    }
     paths_.hang_up(*path.replacement);
   }
-  note_step(channel, now - std::min(now, channel.last_step()), false, now);
   channel.state = State::up;
   channel.slow = path.poor_spells == 2;
   if (std::exchange(path.redials.lost_connection_, false)) {
@@ -296,9 +278,12 @@ void Dialer::handle_welcome(OriginChannel& channel, const wire::Welcome& welcome
 void Dialer::lose(OriginChannel& channel, Instant now) {
   call_next();
   if (channel.is_closed()) return;
-  if (channel.is_extra() || is_parallel_dial(channel)) return paths_.hang_up(channel);
+  if (channel.is_extra() || channel.dial.renewal_) return paths_.hang_up(channel);
   Path& lane = paths_[channel];
-  search();
+  if (channel.is_up()) widen_to_fabric();
+  if (channel.dial.searches_ && !channel.heard.an_answer() && search_ &&
+      channel.dial.began_at_ >= search_->dialled_at)
+    search_->is_turned_away = true;
   if (!channel.flights.empty()) lane.lost_work_at = now;
   if (channel.is_up()) {
     lane.redials.lost_connection_ = true;
@@ -316,10 +301,10 @@ void Dialer::lose(OriginChannel& channel, Instant now) {
 void Dialer::start_afresh() {
   for (Path& lane : paths_.lanes()) {
     lane.redials.failures_ = 0;
-    lane.redials.gave_back_ = false;
     lane.redials.retry_at_ = {};
   }
   led_by_fallback_ = fabric_on_probation_ = false;
+  if (search_) *search_ = {};
 }
 
 // It dials again after a moment, or it would take back the descriptors that it has freed.
@@ -331,9 +316,9 @@ void Dialer::yield(Instant now) {
 }
 
 void Dialer::trim() {
-  history_.reset();
+  search_.reset();
   for (const auto& channel : paths_.channels()) {
-    if (is_parallel_dial(*channel)) paths_.hang_up(*channel);
+    if (channel->dial.renewal_ && !channel->is_closed()) paths_.hang_up(*channel);
   }
   for (Path& lane : paths_.lanes()) {
     if (lane.replacement != nullptr) paths_.hang_up(*lane.replacement);
@@ -342,20 +327,14 @@ void Dialer::trim() {
   release_fallbacks();
 }
 
-bool Dialer::is_parallel_dial(const OriginChannel& channel) const {
-  const Path& path = paths_[channel];
-  return !channel.is_closed() && &channel != path.current && &channel != path.replacement;
-}
-
-bool Dialer::waits_in_backlog(const Path& lane) const {
-  return std::ranges::any_of(paths_.channels(), [&](const auto& channel) {
-    return channel->dial.in_backlog_ && !channel->is_closed() && &paths_[*channel] == &lane;
-  });
-}
-
+// While the budget for repeats is spent, it is asked less often.
 bool Dialer::hears_the_peer(Instant now) const {
+  const bool waits = std::ranges::any_of(paths_.lanes(), [&](const Path& lane) {
+    return lane.works() && !paths_.can_afford_to_leave(lane, now, now);
+  });
+  const Duration lately = waits ? kPeerDeadline / 2 : kAskAgain;
   return std::ranges::any_of(paths_.lanes(), [&](const Path& lane) {
-    return lane.works() && now - lane.current->heard.at() < kAskAgain;
+    return lane.works() && now - lane.current->heard.at() < lately;
   });
 }
 

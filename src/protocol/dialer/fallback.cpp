@@ -11,6 +11,12 @@ Instant quiet_since(const OriginChannel& channel, Instant waiting_since) {
   return std::max(waiting_since, channel.heard.at());
 }
 
+/// Reports come by a connection whose own bytes have stopped, and it takes a sibling to judge it.
+bool has_stopped(const OriginChannel& channel, Instant waiting_since, Instant before) {
+  return std::max({waiting_since, channel.unarrived_since(), channel.delivery.advanced_at(),
+                   channel.delivery.kept_pace_at()}) <= before - kTcpRecovery;
+}
+
 }  // namespace
 
 // Most endpoints never need their fallback, and never open it.
@@ -49,14 +55,16 @@ void Dialer::choose_carriers(Instant now) {
     const Duration longest = std::max(kLapse / 2, kRoundTripsPerDial * lane.rtt.least_ever());
     grace += 2 * std::min(lane.current->dial.took_, longest);
   }
+  grace = std::min(grace, std::max(kAskAgain, kRoundTripsPerDial * paths_.min_rtt()));
   // The fabric was dialled a whole handshake later, and the work does not wait for it.
   if (led_by_fallback_) grace = {};
   const bool fabric_will_do = std::ranges::any_of(paths_.lanes(), [&](const Path& lane) {
     if (lane.fallback || lane.current == nullptr) return false;
     if (lane.is_up()) return lane.works();
-    // A dial that has been given a replacement is not worth waiting for.
-    return lane.redials.failures_ == 0 && lane.replacement == nullptr &&
-           now - lane.current->dial.began_at_ < grace;
+    // A dial that has been given a replacement, or that nothing has earned, is not worth waiting
+    // for.
+    return lane.redials.failures_ == 0 && !lane.current->dial.is_blind_ &&
+           lane.replacement == nullptr && now - lane.current->dial.began_at_ < grace;
   });
   paths_.use_fallback(!fabric_will_do || now < fabric_distrusted_until_);
 }
@@ -84,7 +92,8 @@ bool Dialer::fabric_is_in_doubt(Instant waiting_since, Instant quiet_before) con
   return std::ranges::none_of(paths_.lanes(), [&](const Path& lane) {
     return !lane.fallback && lane.current != nullptr && !lane.current->is_silent() &&
            (lane.is_up() || lane.redials.failures_ == 0) &&
-           quiet_since(*lane.current, waiting_since) > quiet_before;
+           quiet_since(*lane.current, waiting_since) > quiet_before &&
+           !(lane.is_up() && has_stopped(*lane.current, waiting_since, quiet_before));
   });
 }
 

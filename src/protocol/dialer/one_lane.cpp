@@ -1,7 +1,7 @@
 // How the Dialer tends the lanes while the cache of connections at either end is too small for all.
 //
 // An endpoint then keeps to one lane that answers. That costs bandwidth, and makes a failover take
-// kLongestDoubt or more. Once none answers it searches as any endpoint does (cache_line.cpp).
+// kLongestDoubt or more. Once none answers it searches as any endpoint does (search.cpp).
 #include <functional>
 
 #include "protocol/dialer/dialer.hpp"
@@ -38,38 +38,20 @@ Instant Dialer::unheard_from(Instant quiet_since) const {
 
 // Otherwise each of an incast that has one operation to make would go on dialling all its lanes.
 void Dialer::handle_idle(Instant now) {
-  set_saturation({});
   if (!keeps_to_one_lane()) return;
   const Path* heard = heard_lane(Kind::fabric, now);
   if (heard != nullptr && !heard->fallback) keep_to(*heard, now);
 }
 
-bool Dialer::tend_one_lane(const Times& times) {
-  if (!keeps_to_one_lane()) return false;
+void Dialer::tend_one_lane(const Times& times) {
   const Instant now = times.now;
   judge_fabric(now, times.waiting_since);
   const Kind kind = now < fabric_distrusted_until_ ? Kind::fallback : Kind::fabric;
-  if (const Path* const heard = heard_lane(kind, now)) {
-    last_heard_ = heard->current->lane;
-    paths_.keep_to(last_heard_);
-    is_of(kind, *heard) ? keep_to(*heard, now) : look_for(kind, now);
-  } else if (now >= unheard_from(times.waiting_since)) {
-    // There may be a descriptor for only the first to be dialled.
-    Path* const first = best_lane(kind, [](const Path& lane) { return !lane.fallback; });
-    if (kind == Kind::fallback && first != nullptr) tend_lane(*first, now);
-    return false;
-  } else if (std::ranges::none_of(paths_.lanes(), [](const Path& lane) {
-               return lane.current != nullptr && !lane.current->is_silent();
-             })) {
-    const auto is_free = [&](const Path& lane) {
-      return !lane.gone && lane.replacement == nullptr && now >= lane.redials.retry_at_;
-    };
-    const bool as_before = last_heard_ && is_free(paths_[*last_heard_]);
-    if (Path* const lane = as_before ? &paths_[*last_heard_] : best_lane(kind, is_free))
-      add_dial(*lane, now);
-  }
-  choose_carriers(now);
-  return true;
+  const Path* const heard = heard_lane(kind, now);
+  if (heard == nullptr) return;
+  last_heard_ = heard->current->lane;
+  paths_.keep_to(last_heard_);
+  is_of(kind, *heard) ? keep_to(*heard, now) : look_for(kind, now);
 }
 
 // The others go once their work is done. One that would be a better choice is asked first.
@@ -96,35 +78,6 @@ void Dialer::look_for(Kind kind, Instant now) {
     OriginChannel* const dialled = tend_lane(lane, now);
     if (dialled != nullptr && kind == Kind::fabric) dialled->dial.need_ = Dial::Need::optional;
   }
-}
-
-// A target that is full takes those in its backlogs in turn. One place there is enough: each more
-// would take a descriptor when its turn came, and make everybody wait longer.
-bool Dialer::waits_at_the_target(const Times& times) {
-  const bool is_full = target_crowded_ && times.now < clock_.due_at() - kTcpRecovery;
-  const auto in_backlog = [](const auto& channel) { return channel->dial.in_backlog_; };
-  if (!is_full && std::ranges::none_of(paths_.channels(), in_backlog)) return false;
-  const auto place_on = [&](const Path& lane) -> const OriginChannel* {
-    for (const auto& channel : paths_.channels()) {
-      const bool waits = channel->state == OriginChannel::State::dialling &&
-                         (channel->dial.in_backlog_ || (is_full && channel->has_connected()));
-      if (waits && &paths_[*channel] == &lane) return channel.get();
-    }
-    return nullptr;
-  };
-  const Path* lane = best_lane(Kind::fabric, place_on);
-  if (lane == nullptr || heard_lane(Kind::any, times.now) != nullptr) return false;
-  const OriginChannel* kept = place_on(*lane);
-  // But if the target has taken a dial already, it may be the fabric that passes nothing more.
-  const bool spares_fallback =
-      !is_full && std::ranges::any_of(paths_.channels(), [&](const auto& channel) {
-        return channel->state == OriginChannel::State::greeting && !paths_[*channel].fallback;
-      });
-  for (const auto& channel : paths_.channels()) {
-    if (channel.get() == kept || channel->state != OriginChannel::State::dialling) continue;
-    if (!spares_fallback || !paths_[*channel].fallback) paths_.hang_up(*channel);
-  }
-  return true;
 }
 
 }  // namespace stile::protocol

@@ -24,11 +24,6 @@ class TargetLag {
   void handle_pause(Duration pause) {
     if (pause >= 2 * kPeerDeadline) units_ = 0;
   }
-  /// The target has answered another endpoint, which asked so much later than this one. If that is
-  /// long, its thread has been past our question, and no longer explains the silence.
-  void handle_overtaken(Duration by) {
-    if (by >= std::max(kLapse, delay() / 2)) units_ = 0;
-  }
 
   [[nodiscard]] Duration delay() const { return kUnit * units_; }
   /// How long a silence lasts before the lanes are probed. If the lag allows, there is then time

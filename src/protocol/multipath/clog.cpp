@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "protocol/multipath/repeat_budget.hpp"
+
 namespace stile::protocol {
 namespace {
 
@@ -10,6 +12,19 @@ const Flight* flight_of(const OriginChannel& channel, Sequence sequence) {
     if (channel.flights[at].range.contains(sequence)) return &channel.flights[at];
   }
   return nullptr;
+}
+
+// Nothing counts the replies that it still owes, but its probe's answer is behind them.
+bool is_overdrawn_by(const PathSet& paths, const Path& silent, std::size_t piece_bytes,
+                     Instant now) {
+  const OriginChannel& channel = *silent.current;
+  const bool has_more =
+      channel.owed_bytes(Direction::out) >= piece_bytes || channel.heard.at() > silent.lost_work_at;
+  const auto is_heard = [&](const Path& other) {
+    return other.works() && now - other.current->heard.at() < kTcpRecovery;
+  };
+  return has_more && paths.budget() != nullptr && !paths.budget()->allows_a_repeat(now, now) &&
+         std::ranges::any_of(paths.all(), is_heard);
 }
 
 }  // namespace
@@ -42,6 +57,7 @@ OriginChannel* find_stale_backlog(const PathSet& paths, std::size_t piece_bytes,
   for (const Path& path : paths.all()) {
     if (!path.is_up() || path.works()) continue;
     OriginChannel& channel = *path.current;
+    if (is_overdrawn_by(paths, path, piece_bytes, now)) return &channel;
     // One that delivers nothing takes nothing from the others.
     if (channel.route == 0 || channel.owed_bytes(Direction::out) < piece_bytes ||
         now - channel.delivery.advanced_at() >= kTcpRecovery)

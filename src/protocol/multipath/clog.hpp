@@ -19,7 +19,8 @@ inline constexpr Duration kCloggedAfter = 400ms;
 /// A connection that has lost its work goes on sending it. Where lanes share a slow link, that
 /// takes the link from the copies, and fills its queue. Gives one that has a piece or more to go,
 /// if another on its route works and is heard
-/// (journal/bugs/four-seeds-in-a-million-are-late.md).
+/// (journal/bugs/four-seeds-in-a-million-are-late.md). While the node's RepeatBudget is spent, any
+/// route will do, and replies count too.
 [[nodiscard]] OriginChannel* find_stale_backlog(const PathSet& paths, std::size_t piece_bytes,
                                                 Instant now);
 

@@ -3,6 +3,8 @@
 #include <utility>
 
 #include "protocol/markers.hpp"
+#include "protocol/multipath/congestion.hpp"
+#include "protocol/multipath/put_limit.hpp"
 
 namespace stile::protocol {
 namespace {
@@ -107,6 +109,9 @@ void LossDetector::credit(Path& path, Direction way, std::size_t bytes, Instant 
     best = std::max({best, sibling[way].proven(), idle});
   }
   const Duration at_a_crawl = Rate::of(tuning_.piece_bytes, kLongestTimeout).time_for(bytes);
+  // The budget's refusal runs out only for a path that is too slow to make progress in time.
+  if (!paths_.can_afford_to_leave(path, when, when))
+    make_up(channel, Rate::of(tuning_.piece_bytes, kLongestPacingDelay).time_for(bytes), when);
   make_up(channel,
           std::clamp(at_a_crawl, best.time_for(kCrawlFactor * bytes),
                      best.time_for(kLagFactor * bytes)),
@@ -120,7 +125,8 @@ void LossDetector::hedge(OriginChannel& channel, Instant now) {
   if (!channel.flights.empty()) {
     path[channel.flights.front().direction()].rest(now - std::min(now, channel.owed_since()), now);
     // An extra stream is closed, so it cannot lose work again.
-    if (!channel.is_extra()) backoff_ = std::min(2 * backoff_, kMostBackoff);
+    if (!channel.is_extra())
+      backoff_ = static_cast<std::int16_t>(std::min(2 * backoff_, kMostBackoff));
     path.rtt.forget_minimum();  // A path that has become longer looks just like this.
   }
   channel.suspicion.confirm();
@@ -170,6 +176,8 @@ void LossDetector::handle_report(const wire::Report& report, OriginChannel& bear
   reported_at_ = first || elapsed >= at_most
                      ? now
                      : std::min(now, reported_at_ + elapsed + elapsed / kClockTolerance);
+  // The budget is for full links, and a question that is answered at once has crossed none.
+  const bool is_clear = report.answers_probe && bearer.probe.composed_at() > now - 2 * kUsualLag;
   if (report.answers_probe) handle_answer(bearer, now);
   return_delay_ += (std::min(now - reported_at_, kLongestRtt) - return_delay_) / 4;
 
@@ -178,14 +186,44 @@ void LossDetector::handle_report(const wire::Report& report, OriginChannel& bear
     measure(path, entry_for(*path.current, report), elapsed, now);
     count_replies(path, now);
   }
+  // Reports that have piled up while we were stopped show nothing of the link.
+  if (now - reported_at_ < kLongestTimeout) look_for_a_crawl(report, elapsed);
   for (Path& path : paths_.all()) {
     if (!path.works() || !is_late(path, entry_for(*path.current, report))) continue;
     for (Path& each : paths_.all()) {
       if (&each != &path && !shares_the_fault(each, *path.current, report)) continue;
+      const Instant since = lagging_since(*each.current, entry_for(*each.current, report));
+      if (!is_clear && !paths_.can_afford_to_leave(each, since, reported_at_)) continue;
       each.current->suspicion.raise();
       paths_.wake(*each.current);
     }
   }
+}
+
+// Hedges keep flights young, so a crawl also shows as payload that keeps arriving and moves
+// nothing. A long gap between reports may be a pause, and work that waits for the target's threads
+// has arrived.
+void LossDetector::look_for_a_crawl(const wire::Report& report, Duration elapsed) {
+  RepeatBudget* const budget = paths_.budget();
+  if (budget == nullptr) return;
+  bool trickles = false;
+  for (const Path& path : paths_.all()) {
+    if (!path.is_up() || entry_for(*path.current, report).busy) continue;
+    const OriginChannel& channel = *path.current;
+    const bool pulls = channel.flights.reply_bytes() > 0;
+    if (!pulls && !path.is_sending()) continue;
+    const Instant since = pulls ? channel.unreplied_since() : channel.unarrived_since();
+    const Instant came_at = pulls ? channel.heard.at() : channel.delivery.advanced_at();
+    // What was ahead of the payload passes a broken MTU too.
+    if (since > came_at - kLapse - path.rtt.minimum()) continue;
+    // Puts may have waited for our own thread to write them.
+    if (pulls) budget->observe_delivery(since, came_at);
+    trickles |= came_at > reported_at_ - kTcpRecovery;
+  }
+  if (!trickles) return;
+  crawled_ = std::chrono::round<decltype(crawled_)>(
+      std::min(crawled_ + std::min(elapsed, kLongestTimeout), kProgressDeadline));
+  budget->observe_delivery(reported_at_ - crawled_, reported_at_);
 }
 
 // A lane's verdict is that of its own connection, and takes its streams too. Of a fabric that has
@@ -241,6 +279,7 @@ void LossDetector::handle_settled(OriginChannel& channel, const Flight& newest, 
 // otherwise.
 void LossDetector::handle_replies_read(const OriginChannel& channel, std::size_t bytes,
                                        Duration gap) {
+  if (paths_.budget() != nullptr) paths_.budget()->earn(bytes);
   RateEstimator& lane = paths_[channel.lane][Direction::in];
   const std::size_t pieces = bytes / tuning_.piece_bytes;
   if (pieces >= 2 ||
@@ -278,6 +317,10 @@ void LossDetector::observe_delivery(OriginChannel& channel, const Flight& flight
   channel.delivery.note_delivered(flight.composed_at);
   if (flight.backlog_bytes >= tuning_.piece_bytes) {
     path[way].observe_delivery(flight.backlog_bytes, took, memory_bytes());
+    if (way == Direction::out) share_rate(Rate::of(flight.backlog_bytes, took));
+  } else if (way == Direction::out && nears_put_limit(paths_, tuning_, flight.backlog_bytes)) {
+    // It says too little of the link to speak for the node.
+    path[way].observe_delivery(flight.backlog_bytes, took, memory_bytes());
   }
   if (way == Direction::in) {
     const Duration queued = took - path.rtt.minimum();
@@ -290,6 +333,14 @@ void LossDetector::observe_delivery(OriginChannel& channel, const Flight& flight
     }
   }
   observe_rtt(path, took, way == Direction::out);
+}
+
+// It seldom changes, so threads only read it.
+void LossDetector::share_rate(Rate of_puts) const {
+  Congestion* const node = paths_.congestion();
+  const bool is_quick = of_puts.time_for(tuning_.opening_bytes) < kLeaseTerm / 2;
+  if (node != nullptr && node->puts_are_quick.load(std::memory_order_relaxed) != is_quick)
+    node->puts_are_quick.store(is_quick, std::memory_order_relaxed);
 }
 
 // Extra streams carry because threads are the limit. Puts and probes then wait at the target for
@@ -306,6 +357,7 @@ void LossDetector::measure(Path& path, const wire::LaneReport& entry, Duration e
                            Instant now) {
   OriginChannel& channel = *path.current;
   const std::size_t delivered = channel.progress.note_report(entry.arrived_bytes);
+  if (paths_.budget() != nullptr) paths_.budget()->earn(delivered);
   const std::uint64_t arrived = channel.progress.reported_bytes();
   const Instant advanced_at = reported_at_ - 1us * entry.quiet_us;
   channel.delivery.note_arrival(advanced_at);
@@ -359,7 +411,9 @@ void LossDetector::count_replies(Path& path, Instant now) {
   OriginChannel& channel = *path.current;
   const std::size_t bytes = channel.replies.take_bytes();
   // On a slow link the first flight takes seconds, and until then a copy would seem to be free.
-  if (path[Direction::in].proven() == Rate(0) && bytes > 0 && channel.unreplied_since() < now) {
+  // What comes within a round trip answers gets that the path has lost since.
+  if (path[Direction::in].proven() == Rate(0) && bytes > 0 &&
+      channel.unreplied_since() < now - path.rtt.minimum()) {
     path[Direction::in].observe_delivery(bytes, now - channel.unreplied_since(), 0);
   }
   credit(path, Direction::in, bytes, channel.heard.at());

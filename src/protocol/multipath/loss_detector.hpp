@@ -3,7 +3,8 @@
 // A path *lags* while it owes something and delivers it at under an eighth of the rate of its
 // best sibling, or not at all. It is *late* once it has lagged for as long as a copy would take,
 // and a sibling has delivered something that left after that (as in RACK, RFC 8985). Queues
-// lengthen the wait and delay the sibling, so where all paths are slow none is late.
+// lengthen the wait and delay the sibling, so where all paths are slow none is late. But on a link
+// that is far too full they stall in turn, so a late path is left only if the RepeatBudget allows.
 //
 // The target's reports say how much of the puts has arrived. The replies to gets we see ourselves.
 #pragma once
@@ -26,7 +27,10 @@ class LossDetector {
   /// A suspect has had nothing to say for itself. It loses its work, until it answers a probe.
   void hedge(OriginChannel& channel, Instant now);
   /// Until then, each hedge doubles the wait for the next.
-  void handle_progress() { backoff_ = 1; }
+  void handle_progress() {
+    backoff_ = 1;
+    crawled_ = {};
+  }
   /// The next to report may be another machine.
   void forget_clock() { target_clock_ = Duration::min(); }
 
@@ -43,8 +47,10 @@ class LossDetector {
   [[nodiscard]] bool outruns_threads(const OriginChannel& channel) const;
   void handle_answer(OriginChannel& channel, Instant now);
   void observe_delivery(OriginChannel& channel, const Flight& flight, Instant when);
+  void share_rate(Rate of_puts) const;
   void bound_reply_rate(Path& path, Instant now) const;
   void measure(Path& path, const wire::LaneReport& entry, Duration elapsed, Instant now);
+  void look_for_a_crawl(const wire::Report& report, Duration elapsed);
   void count_replies(Path& path, Instant now);
   void credit(Path& path, Direction way, std::size_t bytes, Instant when);
   /// What a rate's past counts for, beside a new sample.
@@ -61,8 +67,10 @@ class LossDetector {
   // The latest report: what the target's clock said, and ours.
   Duration target_clock_ = Duration::min();
   Instant reported_at_{};
-  Duration return_delay_{};
-  int backoff_ = 1;
+  std::chrono::duration<std::int32_t, std::nano> return_delay_{};
+  std::int16_t backoff_ = 1;
+  /// For so long bytes have been arriving, and there has been no progress.
+  std::chrono::duration<std::int16_t, std::milli> crawled_{};
 };
 
 }  // namespace stile::protocol

@@ -2,7 +2,43 @@
 
 #include <utility>
 
+#include "protocol/multipath/congestion.hpp"
+
 namespace stile::protocol {
+namespace {
+
+/// A copy of so little needs no proof of a rate.
+constexpr std::size_t kTcpFirstWindowBytes = 16 << 10;
+
+// Only the fabric's silence is a reason to turn to the fallback, which is otherwise always idle.
+bool has_lost_its_fabric(const PathSet& paths, Instant now) {
+  return std::ranges::all_of(paths.lanes(), [&](const Path& lane) {
+    return lane.fallback || !lane.works() ||
+           std::max(lane.current->owed_since(), lane.current->heard.at()) <= now - kLapse;
+  });
+}
+
+// A sibling has delivered all its own work, has since met no queue, and would soon have delivered a
+// copy of this path's. So whatever crawls is elsewhere. A round trip alone would not tell: the
+// least that a new endpoint has seen may have the queue in it.
+bool has_a_clear_sibling(const PathSet& paths, const Path& path, Instant now) {
+  const OriginChannel& late = *path.current;
+  const Direction way = late.flights.reply_bytes() > 0 ? Direction::in : Direction::out;
+  Rate best = Rate::of(kTcpFirstWindowBytes, kLongestTimeout);
+  for (const Path& each : paths.all()) best = std::max(best, each[way].proven());
+  return std::ranges::any_of(paths.lanes(), [&](const Path& sibling) {
+    if (&sibling == &path || !sibling.works() || !sibling.current->is_idle()) return false;
+    const Instant asked_at = sibling.current->delivery.latest_sent_at();
+    const Duration least = sibling.rtt.least_ever();
+    const Duration copy = std::min(best, sibling[way].rate()).time_for(late.flights.bytes());
+    return asked_at >= late.owed_since() &&
+           sibling.current->heard.at() - asked_at <= with_margin(least) + 2 * kUsualLag &&
+           copy <= kLongestTimeout + 2 * least &&
+           (!sibling.fallback || has_lost_its_fabric(paths, now));
+  });
+}
+
+}  // namespace
 
 PathSet::PathSet(const std::vector<bool>& fallbacks)
     : lane_count_(static_cast<std::uint8_t>(fallbacks.size())) {
@@ -52,13 +88,33 @@ void PathSet::hang_up_all() {
 // A dead lane is not a flushed lane: its operations stay unsettled, and so the
 // flush follows them to whichever lane takes them next.
 void PathSet::orphan_flights(OriginChannel& channel) {
+  if (budget() != nullptr && !channel.flights.empty()) budget()->spend(channel.flights.bytes());
   for (; !channel.flights.empty(); channel.flights.pop()) {
     orphans_.insert(channel.flights.front().range);
   }
 }
 
+RepeatBudget* PathSet::budget() const {
+  return congestion_ != nullptr ? &congestion_->repeats : nullptr;
+}
+
+// One that is found late so soon has siblings that are not behind the queue in which others crawl.
+bool PathSet::can_afford_to_leave(const Path& path, Instant since, Instant now) const {
+  return budget() == nullptr || path.current->owed_since() > now - kLapse ||
+         budget()->allows_a_repeat(since, now) || has_a_clear_sibling(*this, path, now);
+}
+
+// Until a path has been late for a while, the siblings' answers may yet show that they are clear.
+bool PathSet::waits_out_a_crawl(Instant now) const {
+  return std::ranges::any_of(paths_, [&](const Path& path) {
+    return path.works() && !path.current->flights.empty() &&
+           path.current->owed_since() <= now - 2 * kLongestTimeout &&
+           !can_afford_to_leave(path, now, now);
+  });
+}
+
 std::unique_ptr<OriginChannel> PathSet::forget(OriginChannel& channel) {
-  std::erase(wakeups_, &channel);
+  erase_if(wakeups_, [&](const OriginChannel* each) { return each == &channel; });
   channel.wakeup_queued = true;  // So that wake() passes it by.
   const auto found = std::ranges::find(channels_, &channel, &std::unique_ptr<OriginChannel>::get);
   std::unique_ptr<OriginChannel> owned = std::move(*found);
@@ -93,9 +149,12 @@ void PathSet::probe(OriginChannel& channel, Instant now) {
   wake(channel);
 }
 
+// Reports that can lead to no hedge only have to show that the peer lives. One for each round trip
+// of each idle lane would take much of a slow link.
 void PathSet::probe_all(Instant now) {
+  const Instant heard_by = waits_out_a_crawl(now) ? now - kPeerDeadline / 4 : kNever;
   for (Path& path : paths_) {
-    if (path.is_up()) probe(*path.current, now);
+    if (path.is_up() && path.current->heard.at() <= heard_by) probe(*path.current, now);
   }
 }
 

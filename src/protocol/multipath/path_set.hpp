@@ -20,8 +20,12 @@
 #include "protocol/origin_channel.hpp"
 #include "protocol/sequence_set.hpp"
 #include "protocol/wire.hpp"
+#include "values/compact_vector.hpp"
 
 namespace stile::protocol {
+
+class RepeatBudget;
+struct Congestion;
 
 /// It outlives its connections: a slow path stays slow.
 struct Path {
@@ -110,6 +114,13 @@ class PathSet {
   [[nodiscard]] SequenceSet& orphans() { return orphans_; }
   void orphan_flights(OriginChannel& channel);
 
+  // What the node knows. Both are null for an endpoint that stands alone.
+  void share(Congestion& congestion) { congestion_ = &congestion; }
+  [[nodiscard]] Congestion* congestion() const { return congestion_; }
+  [[nodiscard]] RepeatBudget* budget() const;
+  /// Whether work may be taken from a path that has been late `since` then.
+  [[nodiscard]] bool can_afford_to_leave(const Path& path, Instant since, Instant now) const;
+
   // Carriers: the paths that may take work.
   void use_fallback(bool carries) { fallback_carries_ = carries; }
   void use_extra_streams(bool carry) { extra_streams_carry_ = carry; }
@@ -157,11 +168,13 @@ class PathSet {
 
  private:
   [[nodiscard]] bool has_a_stand_in() const;
+  [[nodiscard]] bool waits_out_a_crawl(Instant now) const;
 
   std::vector<Path> paths_;  // It has a place for every channel, closed ones too.
   std::vector<std::unique_ptr<OriginChannel>> channels_;
-  std::vector<OriginChannel*> wakeups_;  // It has room for them all.
+  CompactVector<OriginChannel*> wakeups_;  // It has room for them all.
   SequenceSet orphans_;
+  Congestion* congestion_ = nullptr;
   Duration min_rtt_ = Duration::max();
   std::uint8_t lane_count_ = 0;
   std::optional<LaneId> only_lane_;

@@ -128,7 +128,7 @@ void Probation::handle_idle(Duration timeout, Instant now) {
     const OriginChannel* const channel = lane.current;
     if (channel == nullptr || channel->has_connected()) continue;
     const Dial& dial = channel->dial;
-    const bool has_left = !dial.awaits_thread() && !dial.is_queued() && !dial.is_held_back();
+    const bool has_left = dial.has_left();
     const bool is_known =
         records_ && now - records_->lanes.at(raw(channel->lane)).blamed_at() < kStableAfter;
     if (has_left && !is_known && now - dial.began_at() > timeout)

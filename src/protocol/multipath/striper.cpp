@@ -1,5 +1,7 @@
 #include "protocol/multipath/striper.hpp"
 
+#include "protocol/multipath/put_limit.hpp"
+
 namespace stile::protocol {
 namespace {
 
@@ -145,6 +147,14 @@ Rate Striper::proven() const {
   Rate sum(0);
   for (const Path& path : paths_.all()) sum = sum + path[way_].proven();
   return sum;
+}
+
+// Replies come the other way, so the gets that are in flight take no room from puts.
+std::size_t Striper::queue_limit() const {
+  std::size_t bytes = way_ == Direction::in ? SIZE_MAX : put_limit(paths_, tuning_);
+  if (bytes == SIZE_MAX) return bytes;
+  for (const auto& channel : paths_.channels()) bytes += channel->flights.reply_bytes();
+  return bytes;
 }
 
 // Connections that meet the same queues carry no more than one would. But they lose more packets,

@@ -21,6 +21,8 @@ class Striper {
   [[nodiscard]] Rate capacity() const;
   /// The same, with nothing presumed.
   [[nodiscard]] Rate proven() const;
+  /// The most that may be in flight, lest it make a queue that a lease cannot cross.
+  [[nodiscard]] std::size_t queue_limit() const;
   /// A carrier's part of a block, if none had anything else to send.
   [[nodiscard]] std::size_t share(const Path& taker, std::size_t block_bytes) const;
   /// How much of `bytes` a carrier would finish no later than those that are `able` to take

@@ -101,16 +101,19 @@ class Crowd {
   std::span<Node> nodes() { return nodes_; }
 
   void print_meters() {
-    std::size_t endpoints = 0, held = 0, reissued_bytes = 0;
+    std::size_t endpoints = 0, held = 0, reissued_bytes = 0, hedges = 0, lanes_replaced = 0;
     for (Node& node : nodes_) {
       const Snapshot snapshot = node.snapshot();
       endpoints += snapshot.endpoints.size();
       reissued_bytes += snapshot.counters.reissued_bytes;
+      hedges += snapshot.counters.hedges;
+      lanes_replaced += snapshot.counters.lanes_replaced;
       for (const auto& endpoint : snapshot.endpoints)
         held += endpoint.held == Held::by_own_node ? 1 : 0;
     }
     std::cout << "endpoints=" << endpoints << " held=" << held
-              << " reissued_bytes=" << reissued_bytes << '\n';
+              << " reissued_bytes=" << reissued_bytes << " hedges=" << hedges
+              << " lanes_replaced=" << lanes_replaced << '\n';
   }
 
   // As SENDER:TARGET:COUNT, for those that are not zero.
