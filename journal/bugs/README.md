@@ -1,10 +1,15 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 32 are open, 103 fixed in part and 785 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 32 are open, 103 fixed in part and 804 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
+- [A transfer fails at its deadline, though its fallback has just come back](transfer-misses-a-late-fallback.md)
+- [Hundreds of nodes with a contact or two each can still keep a link jammed](lone-contacts-overflow-a-link.md)
+- [A first contact takes 250 to 500 ms if its lane and the fallback are both dead](first-contact-without-its-fallback-is-slow.md)
+- [Without datagrams, a first contact can miss a peer that is back before the deadline](far-first-contact-without-datagrams-misses-a-return.md)
+- [Behind a full link, a dead process among many that wait is reported late](dead-process-among-many-is-reported-late.md)
 - [An Open MPI rank's access to its own window goes to the wrong place](fabric-mpi-unequal-disp-units.md)
 - [Open MPI aborts on an accumulate by `MPI_MIN` or `MPI_BXOR`](fabric-mpi-minimum-aborts.md)
 - [A small put from a slow page holds up snapshots and other calls](slow-source-page-blocks-other-calls.md)
@@ -12,11 +17,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`Outbox::unreleased()` lags by more than 64 MiB or 256 blocks](unreleased-lags-beyond-its-bound.md)
 - [One block for an inbox on a frozen disk makes the agent fail its other peers](frozen-inbox-disk-stalls-every-peer.md)
 - [A drain does not end beside an idle sender whose firewall rejects connections](firewall-blocks-a-drain.md)
-- [A machine at half of its capacity jams for good after one short outage, if each sender meets it rarely](rare-contacts-jam-a-machine-for-good.md)
-- [Work for one peer jams for good after one short outage, since admission takes three peers](one-peer-jams-for-good-after-an-outage.md)
-- [After a cut, a machine at two thirds of its link never catches up](cut-off-machine-never-catches-up.md)
-- [A busy sender's push gives `peer_failed`, though every lane came back before its deadline](busy-senders-push-misses-a-returned-peer.md)
-- [One burst of gets jams a half-loaded link for good](burst-of-gets-jams-a-link-for-good.md)
 - [Three mistakes of a caller's that Stile cannot see](callers-mistakes.md)
 - [On a path with a wrong MTU, Stile fails where plain TCP recovers](mtu-probing-never-gets-its-turn.md)
 - [On a slow link, the admission of trains begins late](admission-of-trains-begins-late.md)
@@ -40,20 +40,22 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [A slow peer kept a sound peer's work on a dead lane for 8 s](slow-peer-keeps-work-on-anothers-dead-lane.md)
+- [A queue of 100 ms or less sets no limit, however much it loses](short-queue-sets-no-limit.md)
+- [Without datagrams, an overload fails held work for living peers](overload-without-datagrams-fails-held-work.md)
+- [One burst of gets jammed a half-loaded link for good](burst-of-gets-jams-a-link-for-good.md)
 - [After the first loan of a tensor, a subclass's `numpy()` gave other values](wrapped-tensor-numpy-hides-a-subclasss-own.md)
 - [Receivers of weights followed each other in a ring, and stood still for seconds](weights-relays-follow-each-other-in-a-ring.md)
 - [A NIXL agent told whether half of a key was right](nixl-tells-a-half-right-key-from-a-wrong-one.md)
 - [An abandoned push in a slow page failed its node's other endpoints to that peer](debt-behind-a-slow-page-fails-siblings.md)
 - [A dead sender's write lands on a later one that came through another mapping](two-mappings-of-one-file.md)
 - [Dropping `Transfers` with pushes in flight starved the node's other endpoints](dropped-transfers-debts-starve-siblings.md)
-- [An outbox that had once failed took its own node's hold for the peer's silence](outbox-takes-its-own-nodes-hold-for-silence.md)
 - [With an HTTP server, senders wrote to an engine whose name had gone to another](mooncake-http-name-has-two-living-holders.md)
 - [One host with several ranks and a poor link holds up, or fails, the sound receivers behind it](slow-host-with-several-ranks-holds-up-weights.md)
 - [A put gave its sender a copy of the pages that it shared by a fork](same-host-put-copies-pages-shared-by-fork.md)
 - [A NumPy view that was taken while Stile had the tensor later pointed to freed memory](numpy-view-taken-under-a-region-dangles.md)
 - [A seccomp filter that came later killed a receiver](later-seccomp-filter-kills-same-host-receiver.md)
 - [A forked child kept a dead sender's card answering](dead-senders-card-serves-the-next-users-bytes.md)
-- [Senders dialled a receiver that was short of CPU until it failed them all](senders-dial-a-starved-receiver-to-death.md)
 - [On a ration, a mute fallback takes a turn before the one sound fabric lane](mute-fallback-takes-a-turn.md)
 - [On an overloaded link, a new endpoint can fail though its peer lives](first-contact-on-a-full-link.md)
 - [A crowd that is very short of descriptors or of CPU can fail a living peer](throng-misses-a-sound-lane.md)
@@ -82,8 +84,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A brief shortage of memory broke TLS to etcd for good](short-memory-breaks-tls-to-etcd-for-good.md)
 - [Hundreds of a busy thread's endpoints got `peer_failed` from a peer that had restarted](crowd-fails-a-restarted-peer.md)
 - [An endpoint whose hang-up is lost keeps its connections and its memory at the target for five to six minutes](lost-hang-up-keeps-memory-for-minutes.md)
-- [A node that also dialled a far peer failed a near one that was back in time](far-peer-shortens-near-peers-deadline.md)
-- [When a long split heals, its backlog can overload a link](healed-split-overloads-a-link.md)
 - [A host with one rail never used it toward a rank that preferred another](lone-rail-is-unused-beside-a-routed-fallback.md)
 - [A preferred card whose address came late was a fallback for good](late-preferred-card-stays-a-fallback.md)
 - [A new endpoint given one dead port fails, though its node is using the peer's other lanes](k27-endpoint-given-a-dead-lane.md)
@@ -148,6 +148,25 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
+- [The watch could fail work after less than two seconds of silence](watch-fails-work-early.md)
+- [A stopped peer that was 100 ms away or more was reported after up to 2.8 s](stopped-far-peer-is-reported-late.md)
+- [Small puts stayed in a window of 64 KiB for good](small-puts-stay-in-the-first-window.md)
+- [Endpoints failed while a sibling's last call was in its handshake](siblings-fail-during-the-last-call.md)
+- [On a full link, an outage of one second fails living peers](short-outage-on-a-full-link-fails-held-work.md)
+- [Senders dialled a receiver that was short of CPU until it failed them all](senders-dial-a-starved-receiver-to-death.md)
+- [After a redirect, admission takes an endpoint's work for its former machine's](redirect-keeps-the-old-machine.md)
+- [A machine at half of its capacity jams for good after one short outage, if each sender meets it rarely](rare-contacts-jam-a-machine-for-good.md)
+- [An outbox that had once failed took its own node's hold for the peer's silence](outbox-takes-its-own-nodes-hold-for-silence.md)
+- [Work for one peer jams for good after one short outage, since admission takes three peers](one-peer-jams-for-good-after-an-outage.md)
+- [A lone lane that still brought reports kept its work for two seconds](lone-lane-that-brings-reports-keeps-its-work.md)
+- [Work failed after 30 s beside a lane that passed TCP and no datagrams](lanes-without-datagrams-are-never-dialled.md)
+- [The search for dead peers fills their machine's link, and puts off their own verdicts](killed-peers-jam-a-link.md)
+- [When a long split heals, its backlog can overload a link](healed-split-overloads-a-link.md)
+- [A peer of 0.4 that was 200 ms away failed, though one of its lanes worked](far-peer-without-datagrams-fails-beside-a-lane.md)
+- [A node that also dialled a far peer failed a near one that was back in time](far-peer-shortens-near-peers-deadline.md)
+- [After a cut, a machine at two thirds of its link never catches up](cut-off-machine-never-catches-up.md)
+- [A busy sender's push gives `peer_failed`, though every lane came back before its deadline](busy-senders-push-misses-a-returned-peer.md)
+- [A sender whose own link is full reports a cut-off machine late](busy-sender-reports-a-cut-off-machine-late.md)
 - [The history took two damaged connections for one](history-took-two-connections-for-one.md)
 - [A serialized list landed in a view that was registered after it](nixl-serialized-list-takes-a-later-exact-view.md)
 - [One stale key made all of a sender's sound WRITEs fail](one-stale-key-fails-all-ticketed-writes.md)

@@ -1,6 +1,6 @@
 # One burst of gets jammed a half-loaded link for good
 
-**Status:** fixed, though at 20 kB a second for each endpoint much of the link is still wasted.
+**Status:** fixed in part: at 20 kB a second for each endpoint much of the link is still wasted.
 
 **Found by** an independent model that tested overload.
 

@@ -1,6 +1,6 @@
 # Without datagrams, an overload fails held work for living peers
 
-**Status:** fixed, unless other processes of the peer's machine do answer datagrams. It was never released.
+**Status:** fixed in part: not if other processes of the peer's machine do answer datagrams. It was never released.
 
 **Found by** an independent model that tested the new search on real processes.
 

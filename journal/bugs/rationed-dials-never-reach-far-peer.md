@@ -1,6 +1,6 @@
 # A node that was short of descriptors never reached a peer that was over 125 ms away
 
-**Status:** fixed where datagrams pass.
+**Status:** fixed in part: only where datagrams pass.
 
 **Found by** independent testing of that budget.
 

@@ -1,6 +1,6 @@
 # With 511 endpoints and 1,024 descriptors, an outage of 1.4 s fails most of them if one lane comes back first
 
-**Status:** fixed where datagrams pass.
+**Status:** fixed in part: only where datagrams pass.
 
 **Found by** independent testing of the fixes to deadlines and descriptors.
 

@@ -1,6 +1,6 @@
 # A queue of 100 ms or less sets no limit, however much it loses
 
-**Status:** fixed, but for a very short queue.
+**Status:** fixed in part: not for a very short queue.
 
 **Found by** an independent model that tested the new search on real processes.
 

@@ -1,6 +1,6 @@
 # A slow peer kept a sound peer's work on a dead lane for 8 s
 
-**Status:** fixed, unless the sound peer is behind a queue too. No release had it.
+**Status:** fixed in part: not if the sound peer is behind a queue too. No release had it.
 
 **Found by** an independent model that tested the budget for repeats.
 

@@ -1,6 +1,6 @@
 # After a target had lagged, work stood still for 1.65 s on a silent fabric
 
-**Status:** fixed where datagrams pass.
+**Status:** fixed in part: only where datagrams pass.
 
 **Found by** an independent model that tested the protocol. It came with [one dial schedule](../one-dial-schedule.md).
 

@@ -1,6 +1,6 @@
 # On a link of 2 Mbit/s or less with a deep queue, a living peer can be failed
 
-**Status:** fixed, but for a machine whose packets are all dropped for two seconds. Work can still stand still, and rarely for so long that a live peer is failed.
+**Status:** fixed in part: not for a machine whose packets are all dropped for two seconds. Work can still stand still, and rarely for so long that a live peer is failed.
 
 **Found by** the simulator, whose rates were then [raised until it passed](../writes-that-expire.md). An independent model that audited the tests found that. On real sockets, 1 MiB failed after 13.8 s at 0.5 Mbit/s behind a queue of 160 kB.
 
