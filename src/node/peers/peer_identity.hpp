@@ -29,6 +29,7 @@ enum class Match : std::uint8_t {
 };
 
 /// Under the endpoint's lock.
+// NOLINTNEXTLINE(bugprone-exception-escape): a move throws only between unequal allocators
 class PeerIdentity {
  public:
   /// For so long a weak match waits for the other lanes. By then a silent one has been redialled.
