@@ -31,7 +31,7 @@ It began from the second's code, with one author for the protocol and the simula
 [Known issues](../docs/known-issues.md) has today's list, with tests. These came with the change:
 
 - [A transfer can miss a lane](bugs/transfer-misses-a-late-fallback.md) that returns in the last half second of its deadline.
-- A path that passes datagrams and handshakes but no data, or only datagrams with some loss, is reported after up to 30 s.
+- A path that passes [datagrams and handshakes but no data](bugs/handshakes-alone-put-off-a-crowds-failure.md), or [only datagrams](bugs/datagrams-alone-put-off-a-failure.md) and is long or lossy, is reported after up to 30 s.
 - [A first contact takes 250 to 500 ms](bugs/first-contact-without-its-fallback-is-slow.md) if its lane and the fallback are both dead.
 - While a node's work crawls on a full link, [a lane that dies behind a queue](bugs/slow-peer-keeps-work-on-anothers-dead-lane.md) can keep its work for 8 s.
 - A cold push of 1 MiB takes three to five more round trips, for its first window.

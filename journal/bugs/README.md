@@ -1,10 +1,12 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 32 are open, 103 fixed in part and 804 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 34 are open, 102 fixed in part and 804 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
+- [A long or lossy path that passes only datagrams gives `peer_failed` late](datagrams-alone-put-off-a-failure.md)
+- [On a full thread, a path that passes only handshakes gives `peer_failed` late](handshakes-alone-put-off-a-crowds-failure.md)
 - [A transfer fails at its deadline, though its fallback has just come back](transfer-misses-a-late-fallback.md)
 - [Hundreds of nodes with a contact or two each can still keep a link jammed](lone-contacts-overflow-a-link.md)
 - [A first contact takes 250 to 500 ms if its lane and the fallback are both dead](first-contact-without-its-fallback-is-slow.md)
@@ -94,7 +96,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [With 1,024 descriptors, light endpoints to a peer 300 ms away failed with no fault](far-peer-fails-with-1024-descriptors.md)
 - [A silent flood from many addresses doubled the wait in the backlog, and kept out a near member](flood-from-many-addresses-keeps-members-out.md)
 - [On a crowded link, an outage of 0.8 to 1.5 s failed endpoints of a living peer](full-link-fails-peers-after-an-outage.md)
-- [On a full thread, a path that passes only handshakes gives `peer_failed` late](handshakes-alone-put-off-a-crowds-failure.md)
 - [A member could leave any number of endpoints behind, each with megabytes](k12-endpoints-without-bound.md)
 - [A stranger who kept the backlog full failed every new endpoint](k14-stranger-blocks-new-connections.md)
 - [With 96 trains into one node, blocks and the node's own gets waited 5 to 10 s](k17-siege-steps-take-over-three-seconds.md)

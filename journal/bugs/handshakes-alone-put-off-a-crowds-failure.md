@@ -1,6 +1,6 @@
 # On a full thread, a path that passes only handshakes gives `peer_failed` late
 
-**Status:** fixed in part: the last few endpoints fail after 2.3 to 2.4 s.
+**Status:** open. It had been fixed in part, as below. Since [the new search](../the-search-on-real-processes.md#answers-that-are-no-reason-to-wait), answered datagrams put the failure off to 30 s, on any thread.
 
 **Found by** independent testing of the two seconds.
 
@@ -19,5 +19,5 @@ Half of the endpoints then fail within 2.1 s, and the last after 2.3 to 2.4 s, w
 Applying verdicts to endpoints whose overtime was over changed nothing.
 To deny the overtime where handshakes have long led to nothing, or to widen the 100 ms, has not been tried. Either would fail a living peer whose path mends at the last moment.
 
-**Test.** `APeerBoard.ButDoesIfTheyHaveLongLedToNothing` and `NorIfHandshakesHaveJustBegunAgain` in tests/node/peer_board_test.cpp use a call that came with the fix.
-What is left is shown by tests/known/handshakes-alone-put-off-a-crowds-failure, which is expected to fail.
+**Test.** That fix went with the old search, and so did its unit tests.
+The bug is shown by tests/known/handshakes-alone-put-off-a-crowds-failure, which is expected to fail.

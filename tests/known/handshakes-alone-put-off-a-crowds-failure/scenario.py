@@ -20,6 +20,8 @@ sleep(2)
 cut(0, match="" if CONTROL else WORK)
 began = now()
 sleep(5)
+if waiting := {step.endpoint for step in flow.steps() if not step.done and step.t0 < began + 0.2}:
+    verdict(True, f"{len(waiting)} endpoints still wait after 5 s")
 waits = [
     step.done - max(since, began)
     for step, since in flow.failures()
