@@ -16,6 +16,8 @@ with such a dial waited 250 ms more. A first contact then outlasted an outage of
 after 2.25 s, which breaks the two seconds for a far commoner case. And if the kernel had begun to ask 0.6 s before the work, an outage of 1.6 s still failed it.
 The only other way seen is for the peer to ask for our link address, which teaches the kernel its own. That needs a broadcast for it to answer, and so a change on the wire. It has not been tried.
 
+Since [the new search](../the-new-search.md), the verdict waits 100 ms for its last questions, and so for the kernel's third. First contacts then outlasted outages of 1.2 to 1.9 s. The case in which the kernel had begun 0.6 s earlier is left, and the known scene now has it.
+
 **Cost.** That datagram, and an entry in the kernel's table of neighbours for each peer's fallback.
 
 **Test.** `Rails.TheFallbacksNeighbourIsKnownBeforeItIsEverDialled` in tests/ports/wiring_test.cpp, which fails without the fix.

@@ -36,8 +36,10 @@ for at in range(0, SECONDS, STEP):
 early, late = ([t for t in trains if t.began < at < t.ended] for at in (SETTLED_AT, SECONDS))
 print("waiting at the end, by machine:", dict(collections.Counter(t.node // RANKS for t in late)))
 failed = sum(t.failed and t.began > SETTLED_AT for t in trains)
+dials_each = sum(map(fleet.dials, range(HOSTS))) / len(trains)
 verdict(
-    wrong or len(late) > max(len(early), 300) or failed,
+    wrong or len(late) > max(len(early), 300) or failed or dials_each >= 2,
     f"{len(early)} trains waited at {SETTLED_AT} s, and {len(late)} at {SECONDS} s;"
-    f" {failed} that began after {SETTLED_AT} s failed; {wrong} wrong answers",
+    f" {failed} that began after {SETTLED_AT} s failed;"
+    f" {dials_each:.2f} dials a train; {wrong} wrong answers",
 )
