@@ -50,7 +50,6 @@ class Carrier {
   [[nodiscard]] virtual std::size_t unread_bytes() = 0;
   /// As far as is known. What arrived before that can still be read.
   [[nodiscard]] virtual bool has_failed() const = 0;
-  [[nodiscard]] virtual std::chrono::milliseconds quiet_for() = 0;
 
   /// Its user is woken once either is so, which may be at once.
   virtual void watch(bool readable, bool writable) = 0;

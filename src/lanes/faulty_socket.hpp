@@ -65,12 +65,6 @@ class FaultySocket {
     if (deaf_) return 0;
     return carrier_ ? carrier_->unread_bytes() : socket_.unread_bytes();
   }
-  /// Likewise, even while it is being given a carrier.
-  [[nodiscard]] bool has_unread_handshake() const { return !deaf_ && socket_.unread_bytes() > 0; }
-  /// As the Socket's.
-  [[nodiscard]] std::chrono::milliseconds quiet_for() const {
-    return carrier_ ? carrier_->quiet_for() : socket_.quiet_for();
-  }
 
   /// The network would still be holding bytes, or hiding the hang-up. Whoever has
   /// finished with the connection goes on calling service() until this is false.

@@ -257,10 +257,6 @@ std::chrono::milliseconds Socket::age() const {
   return std::chrono::milliseconds(info_of(fd()).tcpi_last_data_sent);
 }
 
-std::chrono::milliseconds Socket::quiet_for() const {
-  return std::chrono::milliseconds(info_of(fd()).tcpi_last_data_recv);
-}
-
 IoResult Socket::read(std::span<const MutableBytes> into, std::size_t limit) const {
   std::array<iovec, kMaxSlices> vectors;
   msghdr message = gather(into, limit, vectors);

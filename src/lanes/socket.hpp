@@ -90,8 +90,6 @@ class Socket {
   [[nodiscard]] bool has_all_left() const;
   /// Of one that has been accepted, and has yet to send: since its dial came.
   [[nodiscard]] std::chrono::milliseconds age() const;
-  /// Since data last arrived, to within a tick of the kernel's.
-  [[nodiscard]] std::chrono::milliseconds quiet_for() const;
 
   /// It is not readable before it has so many bytes, or has ended. A read still takes what there
   /// is.

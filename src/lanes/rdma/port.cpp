@@ -157,7 +157,6 @@ class VerbsPort::Handle final : public Carrier {
     return bytes;
   }
   bool has_failed() const override { return stream().failed(); }
-  std::chrono::milliseconds quiet_for() override { return stream().quiet_for(); }
 
   void watch(bool readable, bool writable) override {
     if (stream().watch(readable, writable)) connection_->wake();

@@ -93,7 +93,6 @@ void Stream::return_credit() {
 
 // One poll has room for all that can be outstanding.
 void Stream::reap() {
-  const Instant now = std::chrono::steady_clock::now();
   std::array<ibv_wc, std::size_t{2} * kSlots> completions;
   const int count = pair_->poll(completions);
   if (count < 0) return check(EIO);
@@ -108,7 +107,6 @@ void Stream::reap() {
       handle_arrival(completion);
     }
   }
-  looked_at_ = now;
 }
 
 void Stream::handle_arrival(const ibv_wc& completion) {
@@ -125,7 +123,6 @@ void Stream::handle_arrival(const ibv_wc& completion) {
   arrivals_[arrived_++ % kWindow] = {completion.wr_id,
                                      pair_->incoming(completion.wr_id).first(completion.byte_len)};
   unread_bytes_ += completion.byte_len;
-  arrived_after_ = looked_at_;
 }
 
 void Stream::check(int error) {
@@ -162,12 +159,6 @@ bool Stream::has_drained() {
   const std::lock_guard lock(mutex_);
   reap();
   return completed_ == posted_ || failed();
-}
-
-std::chrono::milliseconds Stream::quiet_for() {
-  const std::lock_guard lock(mutex_);
-  return std::chrono::floor<std::chrono::milliseconds>(std::chrono::steady_clock::now() -
-                                                       arrived_after_);
 }
 
 std::string Stream::failure() {

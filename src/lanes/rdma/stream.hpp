@@ -25,7 +25,6 @@ class Stream {
   [[nodiscard]] IoResult read(std::span<const MutableBytes> into, std::size_t limit);
   [[nodiscard]] IoResult write(std::span<const Bytes> from, std::size_t limit);
   [[nodiscard]] std::size_t unread_bytes();
-  [[nodiscard]] std::chrono::milliseconds quiet_for();
   [[nodiscard]] std::string failure();
   [[nodiscard]] bool failed() const { return status_ != IBV_WC_SUCCESS; }
   /// From any thread. It fails.
@@ -71,8 +70,6 @@ class Stream {
 
   std::array<Arrival, kWindow> arrivals_;  // From `read_` to `arrived_`.
   std::size_t unread_bytes_ = 0;
-  Instant looked_at_ = std::chrono::steady_clock::now();
-  Instant arrived_after_ = looked_at_;  // A card stamps no time, so this is all that is known.
 };
 
 }  // namespace stile::lanes::rdma
