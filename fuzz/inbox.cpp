@@ -82,6 +82,7 @@ class FaultyEndpoint final : public InboxEndpoint {
   [[nodiscard]] std::uint64_t peer_incarnation() const override { return kReceiver; }
   [[nodiscard]] std::optional<Error> error() const override { return Error(stuck); }
   [[nodiscard]] node::FailureReport failure_report() const override { return {}; }
+  void set_patience(Duration /*silence*/) override {}
   void start_afresh() override {}
 
   /// One step at the target: a put, or else its call.

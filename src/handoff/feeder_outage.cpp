@@ -145,8 +145,14 @@ void Feeder::handle_timeout(Instant now) noexcept {
     }
   }
   if (!recovery_.is_in_outage()) return;
-  recovery_.count(now, node::FailureReport::of(endpoint_));
+  const node::FailureReport report = node::FailureReport::of(endpoint_);
+  recovery_.count(now, report);
   end_expired();
+  if (by_expiry_.empty()) return;
+  const Job& first = *by_expiry_.begin();
+  const Duration left =
+      first.deadline - std::max<Duration>(first.silence + recovery_.counted(), 0ns);
+  node::FailureReport::set_patience(endpoint_, recovery_.patience(left, report));
 }
 
 Instant Feeder::deadline() const {

@@ -11,13 +11,16 @@ namespace {
 /// A batch or a block that is cut short is sent again from its start. So a path that always breaks
 /// within the first would move payload for ever.
 constexpr unsigned kMostAttempts = 16;
+/// Deadlines that are closer together share a last call, which dials every lane.
+constexpr Duration kBetweenLastCalls = std::chrono::milliseconds(400);
 
 }  // namespace
 
 Recovery::Failure Recovery::assess(Errc code, const node::FailureReport& report) noexcept {
   Failure failure{.code = code};
   owed_ += std::exchange(excused_, {});
-  silent_ = {};
+  silent_ = least_patience_ = {};
+  patience_ = Duration::max();
   if (std::exchange(advances_, report.advances) != report.advances && attempts_ < kMostAttempts) {
     ++attempts_;
     failure.has_moved = true;
@@ -41,7 +44,8 @@ Recovery::Failure Recovery::assess(Errc code, const node::FailureReport& report)
 
 void Recovery::begin_outage(Instant now) noexcept {
   counted_to_ = now;
-  counted_ = silent_ = excused_ = owed_ = {};
+  counted_ = silent_ = excused_ = owed_ = least_patience_ = {};
+  patience_ = Duration::max();
 }
 
 Duration Recovery::tick(Instant now) const {
@@ -63,6 +67,14 @@ Duration Recovery::count(Instant now, const node::FailureReport& report) noexcep
   counted_to_ = now;
   counted_ += more;
   return more;
+}
+
+Duration Recovery::patience(Duration left, const node::FailureReport& report) noexcept {
+  const Duration silence = std::max(silent_, report.silence.value_or(Duration()));
+  if (silence >= patience_) least_patience_ = patience_ + kBetweenLastCalls;
+  // Any more has no effect, and a deadline may be as long as there is.
+  const Duration ahead = std::min<Duration>(left, 2 * protocol::kPeerDeadline);
+  return patience_ = std::max(silence + ahead, least_patience_);
 }
 
 }  // namespace stile::handoff

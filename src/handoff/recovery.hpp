@@ -51,6 +51,8 @@ class Recovery {
   [[nodiscard]] Duration counted() const { return counted_; }
   /// And the most that count() may add for the time so far.
   [[nodiscard]] Duration uncounted(Instant now) const;
+  /// After count(), for FailureReport::set_patience(). The first deadline has so much `left`.
+  [[nodiscard]] Duration patience(Duration left, const node::FailureReport& report) noexcept;
   [[nodiscard]] Instant counted_to() const { return counted_to_.value_or(kNever); }
 
  private:
@@ -61,6 +63,8 @@ class Recovery {
   Duration silent_{};                     // Since the last failure: what has been counted,
   Duration excused_{};                    // and what has not.
   Duration owed_{};                       // From before it, and yet to be counted.
+  Duration patience_ = Duration::max();   // As last given,
+  Duration least_patience_{};             // and what keeps the next call apart from the last.
   std::uint64_t started_afresh_for_ = 0;  // A process.
   std::uint32_t advances_ = 0;            // As in the last FailureReport.
   unsigned attempts_ = 0;                 // That have moved payload, since forget_attempts().

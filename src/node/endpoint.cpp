@@ -334,6 +334,10 @@ node::FailureReport node::FailureReport::of(const Endpoint& endpoint) {
   return endpoint.outbound_.usable() ? endpoint.outbound_->failure_report() : FailureReport();
 }
 
+void node::FailureReport::set_patience(const Endpoint& endpoint, Duration silence) {
+  if (endpoint.outbound_.usable()) endpoint.outbound_->set_patience(silence);
+}
+
 const node::LaneMeter& node::LaneMeter::of(const Endpoint& endpoint) {
   return endpoint.outbound_->meter();
 }

@@ -46,6 +46,11 @@ class Origin : public OriginState {
   void heed_watch(Instant now, HasUnreadBytes has_unread_bytes = nullptr);
   /// While work waits: for how long its peer has given no sign, to it or to its node.
   [[nodiscard]] Duration peers_silence(Instant now) const;
+  /// What waits behind its work gives up once that is so long, so the peer gets a last call then.
+  /// It holds for this silence.
+  void set_patience(Duration silence) {
+    if (watched_.has_joined()) watched_.set_patience(silence);
+  }
   /// Before the watch is destroyed, if that comes first. No call may follow.
   void leave_watch() { watched_.leave(); }
 

@@ -24,6 +24,7 @@ struct AScriptedOutbox : testing::Test, handoff::InboxEndpoint {
   [[nodiscard]] std::uint64_t peer_incarnation() const override { return 1; }
   [[nodiscard]] std::optional<Error> error() const override { return std::nullopt; }
   [[nodiscard]] node::FailureReport failure_report() const override { return found; }
+  void set_patience(Duration silence) override { patience = silence; }
   void start_afresh() override {}
 
   std::shared_ptr<OutgoingBlock> send() {
@@ -41,6 +42,7 @@ struct AScriptedOutbox : testing::Test, handoff::InboxEndpoint {
 
   std::deque<CallResult*> issued;
   bool is_stuck = false;
+  Duration patience{};
   node::FailureReport found;
   Instant now{1h};
   node::Tally::Work tally;
@@ -133,6 +135,17 @@ TEST_F(AScriptedOutbox, CountsWhatTheWatchCallsSilenceThoughItsResetIsHeld) {
     sender.feed(now);
   }
   EXPECT_EQ(now - failed_at, 3s);
+}
+
+TEST_F(AScriptedOutbox, HasItsPeerCalledAsItsDeadlineEnds) {
+  const auto block = send();
+  complete({.code = Errc::peer_failed}, 2s);
+  for (const Instant failed_at = now; now < failed_at + 2900ms;) {
+    now = sender.due_at();
+    found.silence = now - failed_at;
+    sender.feed(now);
+    ASSERT_EQ(patience, 3s);
+  }
 }
 
 using ATypedOutbox = Boxes;

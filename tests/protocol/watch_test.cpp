@@ -76,6 +76,25 @@ TEST_F(AWatchedPeer, IsFoundByAnyLaneThatIsBackAsTheTwoSecondsEnd) {
   EXPECT_FALSE(origin.failure());
 }
 
+TEST_F(AWatchedPeer, IsAskedAndDialledByEveryLaneAsATransfersPatienceEnds) {
+  connects = false;
+  std::array<Instant, 4> asked_at{};
+  echo = [&](unsigned lane) {
+    asked_at.at(lane) = now;
+    return std::optional<Duration>();
+  };
+  issue();
+  wait(500ms);
+  origin.set_patience(1400ms);
+  wait(850ms);
+  for (unsigned at = 0; at < asked_at.size(); ++at) {
+    EXPECT_GE(asked_at.at(at) - began, 1300ms) << at;
+    EXPECT_GE(lane(at).channel->dial.began_at() - began, 1200ms) << at;
+  }
+  EXPECT_EQ(fails_after(), kVerdict) << "its own two seconds are the same";
+  for (const Instant at : asked_at) EXPECT_GE(at - began, kPeerDeadline);
+}
+
 TEST_F(AWatchedPeer, ThatOnlyDatagramsReachHasNoWorkingLane) {
   connects = false;
   answer_datagrams(kAllLanes);

@@ -330,7 +330,9 @@ void BlockSender::count_silence(Instant now) {
   if (!busy_since_) busy_since_ = now;
   if (must_reset_ && !recovery_.is_in_outage()) recovery_.begin_outage(now);
   if (!recovery_.is_in_outage()) return;
-  silence_ += recovery_.count(now, endpoint_.failure_report());
+  const node::FailureReport report = endpoint_.failure_report();
+  silence_ += recovery_.count(now, report);
+  endpoint_.set_patience(recovery_.patience(deadline_ - silence_, report));
   if (commits_in_flight_ == 0 && silence_ >= deadline_) give_up(failure_);
 }
 

@@ -22,6 +22,7 @@ class InboxEndpoint {
   [[nodiscard]] virtual std::uint64_t peer_incarnation() const = 0;
   [[nodiscard]] virtual std::optional<Error> error() const = 0;
   [[nodiscard]] virtual node::FailureReport failure_report() const = 0;
+  virtual void set_patience(Duration silence) = 0;
   /// As in Recovery::Failure.
   virtual void start_afresh() = 0;
 

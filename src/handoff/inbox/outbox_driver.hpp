@@ -55,6 +55,9 @@ class OutboxDriver final : private InboxEndpoint, public node::Worker {
   [[nodiscard]] node::FailureReport failure_report() const override {
     return node::FailureReport::of(link_->endpoint);
   }
+  void set_patience(Duration silence) override {
+    node::FailureReport::set_patience(link_->endpoint, silence);
+  }
   void start_afresh() override { std::ignore = link_->endpoint.redirect(link_->endpoint.peer()); }
 
   void feed(Instant now);

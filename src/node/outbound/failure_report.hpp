@@ -11,6 +11,8 @@ namespace stile::node {
 
 struct FailureReport {
   [[nodiscard]] static FailureReport of(const Endpoint& endpoint);
+  /// They give up once `silence` is so long, and the peer is to have a last call before.
+  static void set_patience(const Endpoint& endpoint, Duration silence);
 
   /// Its `peer_restarted` came from the same process, which no longer has the session.
   bool is_forgotten = false;

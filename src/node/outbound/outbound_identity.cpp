@@ -72,6 +72,11 @@ FailureReport Outbound::failure_report() const {
           .writes_expire_at = origin_.writes_expire_at()};
 }
 
+void Outbound::set_patience(Duration silence) {
+  const std::lock_guard lock(mutex_);
+  origin_.set_patience(silence);
+}
+
 // A successor's lanes need not lead to the process that it replaced.
 void Outbound::recall_lanes() {
   if (origin_.failure()) return;

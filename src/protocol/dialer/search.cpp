@@ -611,7 +611,7 @@ Instant Dialer::dial_blind(const Step& step, const View& view, const Times& time
 Instant Dialer::call_last(const View& view, Instant now) {
   // A queue has no room for dials that datagrams could stand in for.
   if (view.is_asked) return kNever;
-  const Instant due = view.since + kPeerDeadline;
+  const Instant due = view.due;
   Duration shortest = Duration::max();
   for (const Path& lane : paths_.lanes()) {
     if (lane.is_measured()) shortest = std::min(shortest, lane.rtt.least_ever());

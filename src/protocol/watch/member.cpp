@@ -47,6 +47,7 @@ void Watch::Member::stand(const Standing& standing, Instant now) {
     if (watch.members_.empty()) watch.take_up(standing.since);
     watch.members_.push_back(entry_);
     not_before_ = {};
+    last_call_after_ = kPeerDeadline;
     seen_start_ = standing.since;
     owed_since_ = silent_from_ = kNever;
   }
@@ -86,6 +87,8 @@ Watch::Member::View Watch::Member::look(Instant now) {
       .is_sparing = watch.way_ != Way::clear,
       .is_asked = pace.is_asked,
       .restraint = watch.way_ == Way::full ? pace.gap * std::max<int>(watch.at_work_, 1) : 0ns};
+  const bool is_ahead = now < view.since + last_call_after_ + kLastAnswer;
+  view.due = view.since + (is_ahead ? last_call_after_ : kPeerDeadline);
   for (unsigned at = 0; at < watch.lanes_.size(); ++at) {
     const Lane& lane = watch.lanes_[at];
     // Only datagrams show whether the way is congested. If it is not, this lane may pass none.
@@ -123,6 +126,11 @@ void Watch::Member::ask(Lanes lanes, Instant now) {
     watch.wanted_[at] = true;
     watch.wake_by(now);
   }
+}
+
+void Watch::Member::set_patience(Duration silence) {
+  const std::lock_guard lock(watch_->mutex_);
+  last_call_after_ = std::clamp<Duration>(silence - kLastAnswer, 0ns, kPeerDeadline);
 }
 
 bool Watch::Member::take_turn(Duration spacing, Instant now) {

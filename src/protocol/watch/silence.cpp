@@ -99,19 +99,24 @@ void Watch::excuse(Duration away, Instant now) {
   }
 }
 
+std::optional<Instant> Watch::call_by(Instant due, bool may_call, Instant now) {
+  for (const Instant call : {due - kLastCallButOne, due}) {
+    if (now < call) return call;
+    if (!may_call || called_at_ >= call - kCloseEnough || (call < due && way_ >= Way::queued))
+      continue;
+    if (awaits_budget_) return kNever;
+    called_at_ = now;
+  }
+  return std::nullopt;
+}
+
 Instant Watch::judge(Member& member, Instant start, const Pace& pace, Instant now) {
   const Instant due = start + kPeerDeadline;
   // The peer is asked as the two seconds end, since an outage may have. But not again and again
   // through a queue, for all of a dead peer's endpoints.
   const bool calls =
       !pace.is_rationed || !(has_failed_ || (awaits_budget_ && member.standing_.is_reset));
-  for (const Instant call : {due - kLastCallButOne, due}) {
-    if (now < call) return call;
-    if (!calls || called_at_ >= call - kCloseEnough || (call < due && way_ >= Way::queued))
-      continue;
-    if (awaits_budget_) return kNever;
-    called_at_ = now;
-  }
+  if (const std::optional<Instant> next = call_by(due, calls, now)) return *next;
   if (member.silent_from_ == start) return kNever;
   // Later calls are other members'. But this one's may have been late.
   if (member.called_at_ < due - kCloseEnough) {

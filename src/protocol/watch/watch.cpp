@@ -167,6 +167,11 @@ Instant Watch::tend_members(const Pace& pace, Instant now) {
         is_owed ? pace.wait
                 : wait_for(way_ == Way::queued ? kStableAfter : kPeerDeadline, pace.round_trip);
     needed = std::min(needed, start + (has_begun ? 0ns : wait));
+    // A queue has no room for more calls to a peer that has failed once.
+    if (member.last_call_after_ < kPeerDeadline) {
+      const auto again = call_by(start + member.last_call_after_, !pace.is_rationed, now);
+      next = std::min(next, again.value_or(kNever));
+    }
     next = std::min(next, judge(member, start, pace, now));
     if (member.standing_.is_held) next = std::min(next, release_to_dial(member, start, pace, now));
   }

@@ -20,6 +20,7 @@
 #include <bitset>
 #include <boost/intrusive/list.hpp>
 #include <mutex>
+#include <optional>
 #include <vector>
 
 #include "protocol/ids.hpp"
@@ -124,6 +125,8 @@ class Watch {
   void excuse(Duration away, Instant now);
   /// Gives when to look at it again.
   [[nodiscard]] Instant judge(Member& member, Instant start, const Pace& pace, Instant now);
+  /// Has every lane asked as that time nears. Gives when to go on, or nothing once they have been.
+  [[nodiscard]] std::optional<Instant> call_by(Instant due, bool may_call, Instant now);
   [[nodiscard]] Instant release_to_dial(Member& member, Instant start, const Pace& pace,
                                         Instant now);
   [[nodiscard]] Instant tried_at_last(Member& member, const Pace& pace) const;
@@ -207,6 +210,7 @@ class Watch::Member {
     };
     std::array<Lane, kMaxLanes> lanes{};
     Instant since{};        ///< When its two seconds began, or now if they have yet to.
+    Instant due{};          ///< When they end, or the patience of what waits behind it does.
     Instant signed_at{};    ///< The later of its own start and its last sign.
     Duration round_trip{};  ///< Of the last datagram, or zero if none has ever come back.
     Duration lag{};
@@ -244,6 +248,8 @@ class Watch::Member {
   [[nodiscard]] View look(Instant now);
   /// It will be woken by the next sign. Those lanes are asked, unless they just have been.
   void ask(Lanes lanes, Instant now);
+  /// What waits behind it gives up after so much silence, and has a last call of its own.
+  void set_patience(Duration silence);
   /// For a dial that no sign has earned. False if any endpoint has had one within that time.
   [[nodiscard]] bool take_turn(Duration spacing, Instant now);
   /// A step that left then has brought nothing, though a later question has been answered.
@@ -292,6 +298,7 @@ class Watch::Member {
   Instant answered_at_{};          // and by datagram.
   Instant called_at_{};            // The last call for its deadline.
   Instant silent_from_ = kNever;   // The start for which it has had the verdict.
+  Duration last_call_after_{};     // From its start. It is sooner than its own only by patience.
 };
 
 }  // namespace stile::protocol

@@ -40,6 +40,7 @@ class Watched {
   [[nodiscard]] const Member::Standing& standing() const { return member_->standing(); }
   [[nodiscard]] Member::View look(Instant now) { return member_->look(now); }
   void ask(Watch::Lanes lanes, Instant now) { member_->ask(lanes, now); }
+  void set_patience(Duration silence) { member_->set_patience(silence); }
   [[nodiscard]] bool take_turn(Duration spacing, Instant now) {
     return member_->take_turn(spacing, now);
   }

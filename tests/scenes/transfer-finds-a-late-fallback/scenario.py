@@ -7,7 +7,7 @@ from time import monotonic as now
 from time import sleep
 
 import slow_host
-from rig import CONTROL, give_up, sh, verdict
+from rig import CONTROL, not_judged, sh, verdict
 
 sender, peers = slow_host.start(mbit=1000, queue_ms=10, region_bytes=256 << 10)
 address, region = peers[0]
@@ -18,5 +18,5 @@ sh("nft insert rule ip cut c iifname lane3 meta l4proto tcp accept", 0)
 spare = began + 5 - now()
 outcome = slow_host.outcome_of(push, 20)
 if spare < 0.3:
-    give_up("the outage ran over")
+    not_judged("the outage ran over")
 verdict(outcome != "ok", f"{outcome}, with the fallback back {spare:.2f} s before the deadline")
