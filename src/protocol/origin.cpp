@@ -352,7 +352,8 @@ void Origin::set_deadline(Instant now) {
   const Duration silence = now - clock_.since();
   Duration slowest = silence < kLongestDoubt ? kSlowestTick : kLapse;
   // But no news comes of a handshake that the verdict waits for in vain.
-  if (silence >= kPeerDeadline && watched_.is_silent()) slowest = kSlowestTick / 4;
+  if (now - clock_.unanswered_since() >= kPeerDeadline && watched_.is_silent())
+    slowest = kSlowestTick / 4;
   deadline_ =
       now + (is_paced() ? kSlowestTick : std::min(std::max<Duration>(wait, grace_), slowest));
   for (const Path& path : paths_.all()) {
