@@ -76,6 +76,7 @@ if(NOT STILE_SANITIZE)
   add_fleet_test(PeersThatStopThereFailOnTime --load 5 --nodes 2 --peers 8 --stopped-peers 2 --seconds 5)
   add_fleet_test(ManyThatStopLeaveTheLinkToTheLiving --capacity 125 --queue-ms 300 --load 0.85 --nodes 1 --peers 224 --stopped-peers 64 --seconds 16 --least-goodput 0.55 --latest-verdict 4)
   add_fleet_test(AShortCutOfAFullLinkFailsNobody --capacity 125 --queue-ms 300 --load 2 --nodes 4 --peers 32 --cut 1.5 --fault-at 6 --seconds 10)
+  add_fleet_test(NorDoesTheBacklogThatFollowsIt --capacity 125 --queue-ms 300 --load 2 --nodes 4 --peers 32 --cut 1.5 --fault-at 6 --seconds 10 --seed 177)
   add_fleet_test(NorDoesAFullLinkThatPassesNoDatagrams --capacity 125 --load 2 --nodes 1 --peers 32 --no-datagrams --seconds 10)
   # Each passes only if it exits with 1. See journal/bugs/lone-contacts-overflow-a-link.md.
   function(add_known_fleet_test name)

@@ -159,6 +159,7 @@ QuestionBudget::Way QuestionBudget::way_to(PeerKey machine, Instant now) {
   if (record == nullptr) return {};
   Way way{.silent_since = now - record->reported_at < kStableAfter ? record->silent_since : kNever};
   way.unanswered = record->unanswered;
+  way.heard_at = record->heard_at;
   way.answers = record->answers;
   if (record->timed_at == Instant{} || now - record->timed_at >= kQueueLasts) return way;
   // Work can go by that, however full the other lanes are.

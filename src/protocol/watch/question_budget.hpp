@@ -39,6 +39,7 @@ class QuestionBudget {
     /// It has been asked ever since, and none of its processes has answered.
     Instant silent_since = kNever;
     int unanswered = 0;  ///< Questions, since then.
+    Instant heard_at{};  ///< From any of its processes.
   };
   struct Trip {
     /// No pause of a process can be in a connect.

@@ -63,7 +63,7 @@ void Watch::take_up(Instant since) {
   vain_dials_ = 0;
   // What was asked long ago says nothing of the time since.
   if (asked_at_ >= since - kStableAfter) return;
-  has_failed_ = false;
+  has_failed_ = follows_a_cut_ = false;
   unanswered_ = 0;
   const Instant dialled_at = std::ranges::max(lanes_, {}, &Lane::tried_at).tried_at;
   owed_since_ = dialled_at >= since ? std::max(owed_since_, since) : kNever;
@@ -75,7 +75,7 @@ void Watch::note_asking(Instant at) {
 
 void Watch::note_sign(Instant asked_at) {
   signed_at_ = std::max(signed_at_, asked_at);
-  has_failed_ = false;
+  has_failed_ = follows_a_cut_ = false;
   unanswered_ = 0;
   if (owed_since_ > signed_at_) return;
   owed_since_ = kNever;
@@ -136,7 +136,13 @@ Instant Watch::judge(Member& member, Instant start, const Pace& pace, Instant no
   // A queue that loses most packets would hide a living peer from a few questions.
   // It can hide the whole machine for a while, too, but it resets no dials.
   const bool may_hide = way_ == Way::full ? !pace.is_cut : pace.is_rationed && !is_unheard_;
-  if (may_hide && !has_failed_ && !member.standing_.is_reset) {
+  // Nor has it hidden the questions that another process has answered in the peer's place.
+  const Incarnation wanted = member.standing_.wanted;
+  const bool is_replaced = std::ranges::any_of(lanes_, [&](const Lane& lane) {
+    return lane.by_datagram.asked_at > start && wanted != Incarnation::unknown &&
+           lane.by_datagram.process != wanted;
+  });
+  if (may_hide && !has_failed_ && !member.standing_.is_reset && !is_replaced) {
     if (unanswered_ < pace.tries) return kNever;
     end = std::max(end, tried_enough_at_ + with_margin(pace.round_trip));
   }

@@ -73,6 +73,7 @@ Watch::Lanes Watch::poll(Instant now, Duration worked) {
   if (pace.is_rationed && std::exchange(was_cut_, false)) {
     unanswered_ = 0;
     has_failed_ = false;
+    follows_a_cut_ = true;
   }
   awaits_budget_ = pace.is_rationed && !has_failed_ && !budget_.allows(/*is_routine=*/false, now);
   // An absence shows only in a timer that is late.
@@ -107,6 +108,7 @@ Watch::Pace Watch::find_pace(Instant now) {
   Duration queue = std::max(known.queue, std::min<Duration>(expected_queue_, known.round_trip));
   Pace pace{.round_trip = std::max(queue, answers_ ? round_trip_ : connected_in_),
             .cut_at = known.silent_since,
+            .heard_at = known.heard_at,
             .tries = kLeastTries};
   // Admission has looked for a queue before it holds work, and a failure is no sign of one.
   const bool is_unknown =
@@ -115,7 +117,8 @@ Watch::Pace Watch::find_pace(Instant now) {
   const bool is_deep = queue >= QuestionBudget::kFullQueue;
   // Otherwise those were lost to an outage, or to dark lanes.
   if (known.overflows || is_deep) pace.tries += kTriesForALoss * known.losses;
-  if (is_deep) pace.tries = std::max(pace.tries, kTriesInTheDark);
+  // An outage's backlog overflows any queue, before anybody has seen it lose a packet.
+  if (is_deep || follows_a_cut_) pace.tries = std::max(pace.tries, kTriesInTheDark);
   if (known.overflows || is_deep) {
     way_ = Way::full;
     queue = QuestionBudget::kFullQueue;
@@ -153,8 +156,11 @@ Instant Watch::tend_members(const Pace& pace, Instant now) {
   for (Entry& entry : members_) {
     Member& member = *entry.member;
     Instant start = start_of(member);
-    // What was asked before an outage may have been just one packet, which the queue lost.
-    if (way_ == Way::full && !pace.is_rationed && start < pace.cut_at &&
+    // What was asked before an outage may have been just one packet, which the queue lost. One
+    // that is not known to lose any is suspected only if the machine went on answering others.
+    const bool may_be_lost =
+        way_ == Way::full || (way_ == Way::queued && pace.heard_at - kLapse > start);
+    if (may_be_lost && !pace.is_rationed && start < pace.cut_at &&
         pace.cut_at <= start + pace.wait + kSignOfACut)
       start = member.not_before_ = pace.cut_at;
     usable |= member.places();

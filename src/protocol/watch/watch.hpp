@@ -106,6 +106,7 @@ class Watch {
     Duration wait{};          ///< From the start of a silence to its first question.
     Duration round_trip{};    ///< That an answer is expected to take.
     Instant cut_at = kNever;  ///< The whole machine has been silent since then.
+    Instant heard_at{};       ///< It was last heard from then.
     int tries = 0;            ///< A living peer is all but sure to answer one of so many.
     bool is_asked = false;    ///< As in View.
     bool is_cut = false;      ///< No run of losses explains its machine's silence.
@@ -176,9 +177,10 @@ class Watch {
   Way way_ = Way::clear;
   bool has_failed_ = false;  // A member has had the verdict since the last sign.
   bool has_held_work_ = false;
-  bool is_scarce_ = false;   // Not even work that is at work can be asked about in time.
-  bool was_cut_ = false;     // Its machine has been silent, since it last answered through a queue.
-  bool is_unheard_ = false;  // Its machine answers through a queue, but never a datagram.
+  bool is_scarce_ = false;  // Not even work that is at work can be asked about in time.
+  bool was_cut_ = false;    // Its machine has been silent, since it last answered through a queue.
+  bool follows_a_cut_ = false;  // It has again, and this peer has yet to.
+  bool is_unheard_ = false;     // Its machine answers through a queue, but never a datagram.
   bool awaits_budget_ = false;
   bool answers_ = false;  // A datagram has come back, ever.
 };
