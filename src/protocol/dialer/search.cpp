@@ -609,8 +609,11 @@ Instant Dialer::dial_blind(const Step& step, const View& view, const Times& time
 
 // The target speaks two round trips after a dial, and that is waited for.
 Instant Dialer::call_last(const View& view, Instant now) {
-  // A queue has no room for dials that datagrams could stand in for.
-  if (view.is_asked) return kNever;
+  // A queue has no room for dials that datagrams could stand in for. But they may not reach this
+  // process, or pass every lane. So there is one call, unless a dial has got through, or the queue
+  // is seen to be full.
+  const bool has_connected = search_->reached_at >= clock_.since_but_for_stops();
+  if (view.is_asked && (view.loses || view.has_failed || has_connected)) return kNever;
   const Instant due = view.due;
   Duration shortest = Duration::max();
   for (const Path& lane : paths_.lanes()) {

@@ -86,6 +86,8 @@ Watch::Member::View Watch::Member::look(Instant now) {
       .troubled_at = watch.troubled_at_,
       .is_sparing = watch.way_ != Way::clear,
       .is_asked = pace.is_asked,
+      .loses = pace.loses,
+      .has_failed = watch.has_failed_,
       .restraint = watch.way_ == Way::full ? pace.gap * std::max<int>(watch.at_work_, 1) : 0ns};
   const bool is_ahead = now < view.since + last_call_after_ + kLastAnswer;
   view.due = view.since + (is_ahead ? last_call_after_ : kPeerDeadline);

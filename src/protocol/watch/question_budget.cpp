@@ -173,8 +173,8 @@ QuestionBudget::Way QuestionBudget::way_to(PeerKey machine, Instant now) {
   // has peers waiting.
   book(now);
   const int needed = std::max(kTripsBetweenLosses, watches_.load(std::memory_order_relaxed));
-  way.overflows = record->is_in_the_network &&
-                  ((record->keeps_losing && record->trips_to_forget_loss > 0) || trips_ < needed);
+  way.loses = record->is_in_the_network && record->keeps_losing && record->trips_to_forget_loss > 0;
+  way.overflows = way.loses || (record->is_in_the_network && trips_ < needed);
   // The first that have to be sure of a silence have yet to see how long a run of losses can be.
   const int least_losses = !way.overflows ? 0 : record->keeps_losing ? kLossesOfAFullQueue : 1;
   way.losses = std::max(static_cast<int>(record->losses), least_losses);

@@ -34,6 +34,7 @@ class QuestionBudget {
     Duration queue{};                       ///< and the part of it that distance does not explain.
     /// The kernel has met that queue too, and it has been losing packets.
     bool overflows = false;
+    bool loses = false;    ///< That has been seen, and is not just assumed.
     bool answers = false;  ///< A datagram has come back from it.
     int losses = 0;        ///< The most questions in a row that it has lately lost.
     /// It has been asked ever since, and none of its processes has answered.

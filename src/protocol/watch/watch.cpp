@@ -115,6 +115,7 @@ Watch::Pace Watch::find_pace(Instant now) {
       !has_carried_.load(std::memory_order_relaxed) && !has_held_work_ && !has_failed_;
   // One that is so deep leaves no time to find out whether it loses packets.
   const bool is_deep = queue >= QuestionBudget::kFullQueue;
+  pace.loses = known.loses || is_deep;
   // Otherwise those were lost to an outage, or to dark lanes.
   if (known.overflows || is_deep) pace.tries += kTriesForALoss * known.losses;
   // An outage's backlog overflows any queue, before anybody has seen it lose a packet.

@@ -109,6 +109,7 @@ class Watch {
     Instant heard_at{};       ///< It was last heard from then.
     int tries = 0;            ///< A living peer is all but sure to answer one of so many.
     bool is_asked = false;    ///< As in View.
+    bool loses = false;       ///< Likewise.
     bool is_cut = false;      ///< No run of losses explains its machine's silence.
     /// The machine answers through a queue. If nothing comes through, questions cost it nothing.
     bool is_rationed = false;
@@ -220,6 +221,8 @@ class Watch::Member {
     bool is_sparing = false;  ///< The way may be full.
     /// Its machine answers datagrams through a queue, so the watch asks for less than a dial would.
     bool is_asked = false;
+    bool loses = false;       ///< Its queue has been seen to lose packets, or is too deep to tell.
+    bool has_failed = false;  ///< Some member has had the verdict, and no sign has come since.
     /// The way is full, so for this long TCP is left to repeat what that loses. Otherwise zero.
     Duration restraint{};
   };
