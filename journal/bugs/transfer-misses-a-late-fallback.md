@@ -1,14 +1,16 @@
 # A transfer fails at its deadline, though its fallback has just come back
 
-**Status:** open. It came with [the new search](../the-new-search.md).
+**Status:** fixed. It came with [the new search](../the-new-search.md), and was never released.
 
 **Found by** an independent model that tested that change.
 
-**How it shows.** Every lane is cut, and only the fallback returns, 0.2 to 0.5 s before a deadline of 5 s. A push or an outbox's block gives `peer_failed`, where the old search succeeded.
-That was so in 4 of 4 runs to a node of 0.4.0, and in 4 of 4 first contacts over 20 ms with datagrams. With datagrams and no delay it took a return in the last 0.2 s.
+**How it showed.** Every lane was cut, and only the fallback returned, 0.2 to 0.5 s before a deadline of 5 s. A push or an outbox's block gave `peer_failed`, where the old search succeeded.
+That was so in 4 of 4 runs to a node of 0.4.0, and in 4 of 4 first contacts over 20 ms with datagrams.
 
-**Cause.** The watch calls every lane only as an endpoint's two seconds end. In an outage that endpoint is the transfer's reset, whose two seconds need not end with the transfer's deadline. In between the lanes take turns, each about every 0.5 to 1 s. The old search dialled each every 0.4 s.
+**Cause.** The watch called every lane only as an endpoint's two seconds ended. In an outage that endpoint is the transfer's reset, whose two seconds need not end with the transfer's deadline. In between the lanes take turns, each about every 0.5 to 1 s.
 
-**What would cure it.** Give the watch the earliest deadline of the endpoint's transfers, and end one only after a call that left at that deadline. It has not been tried.
+**Fix.** `Recovery` tells the endpoint how much silence the first deadline has left, and the watch and the dialler make the same last call for that.
 
-**Test.** tests/known/transfer-misses-a-late-fallback, which is expected to fail.
+**Limits.** Deadlines within 400 ms of the last such call share it, so each lane is dialled as often as by the old search. There is none while the peer's machine answers through a queue.
+
+**Test.** tests/scenes/transfer-finds-a-late-fallback, `AWatchedPeer.IsAskedAndDialledByEveryLaneAs*` and `AScriptedOutbox.HasItsPeerCalledAs*`.

@@ -60,6 +60,17 @@ TEST(AFirstContactBehindAQueue, CostsOneSynMoreIfItIsDeeper) {
   EXPECT_TRUE(rig.ends.back().is_closed());
 }
 
+// The peer may be of 0.4, beside a process that is newer.
+TEST(AFirstContactBehindAQueue, HasALastCallThoughItsMachineAnswersOthers) {
+  using Of = QuestionBudget::Trip::Of;
+  FirstContact rig;
+  rig.own_budget.note_trip({}, {Of::datagram, 0, 100us}, rig.now);
+  rig.own_budget.note_trip({}, {Of::fabric_connect, 0, 50ms}, rig.now);
+  rig.begin();
+  rig.advance(kPeerDeadline);
+  for (unsigned lane = 0; lane < 4; ++lane) EXPECT_GE(rig.dials(lane), 1U) << lane;
+}
+
 TEST(AFirstContactOnADeadLane, IsNotHeldBackByAnothersQueue) {
   for (const unsigned slow : {0, 2}) {
     FirstContact rig;
