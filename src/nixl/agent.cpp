@@ -167,15 +167,19 @@ bool Agent::is_registered(const Registration& registration) const {
 const std::shared_ptr<const Coverage>& Agent::publish() {
   if (coverage_) return coverage_;
   const Coverage all(registrations());
-  for (auto& [place, local] : local_) {
-    if (local.published_at != 0) continue;
-    local.published_at = edition_;
-    const Registration* const outermost = all.find_outermost(place.first, place.second);
-    if (outermost->key == local.registration.key) continue;
-    local.pool = *outermost;
-    local.has_bond = local_.size() + displaced_.size() <= kMostOutliving;
-  }
+  for (auto& [place, local] : local_) publish_one(local, all);
   return coverage_ = std::make_shared<const Coverage>(registrations(), windows(), bonds());
+}
+
+// Once a peer may know of it, by its key or by a stamp, no later pool keeps it alive.
+void Agent::publish_one(Local& local, const Coverage& all) {
+  if (local.published_at != 0) return;
+  local.published_at = edition_;
+  const Registration& own = local.registration;
+  const Registration* const outermost = all.find_outermost(own.address, own.size_bytes);
+  if (outermost->key == own.key) return;
+  local.pool = *outermost;
+  local.has_bond = local_.size() + displaced_.size() <= kMostOutliving;
 }
 
 std::uint64_t Agent::edition() const {
@@ -255,9 +259,18 @@ std::size_t Agent::peer_count() const {
   return remote_.size();
 }
 
-std::shared_ptr<const Coverage> Agent::coverage() const {
+void Agent::stamp(std::span<const ByteRange> ranges, std::span<Stamp> stamps) {
+  const std::uint64_t owner = Stamp::tag_of(backend_->self()->name);
   const std::lock_guard lock(mutex_);
-  return coverage_ ? coverage_ : std::make_shared<const Coverage>(registrations());
+  const auto all = coverage_ ? coverage_ : std::make_shared<const Coverage>(registrations());
+  for (std::size_t at = 0; at < ranges.size(); ++at) {
+    const auto [outer, inner] = all->find_to_stamp(ranges[at]);
+    if (outer == nullptr) continue;
+    stamps[at] = stamps[at].with(owner, *outer, *inner);
+    if (coverage_) continue;  // All have been published.
+    for (const Registration* const named : {outer, inner})
+      publish_one(local_.at({named->address, named->size_bytes}), *all);
+  }
 }
 
 Result<PreparedList> Agent::new_list(std::string_view name) {

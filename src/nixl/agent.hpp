@@ -39,8 +39,8 @@ class Agent {
   bool remove_peer(std::string_view name, std::uint64_t incarnation = 0);
   [[nodiscard]] std::size_t peer_count() const;
 
-  /// What it has registered now, to stamp a list with. It gives no key out.
-  [[nodiscard]] std::shared_ptr<const Coverage> coverage() const;
+  /// Stamps a list that is to be serialized: one stamp for each range, which holds its device.
+  void stamp(std::span<const ByteRange> ranges, std::span<Stamp> stamps);
   /// An empty list for the memory that this peer, or this agent itself, now has.
   [[nodiscard]] Result<PreparedList> new_list(std::string_view name);
   [[nodiscard]] Result<std::shared_ptr<const Plan>> plan(Operation operation,
@@ -54,7 +54,7 @@ class Agent {
     Registration registration;
     std::size_t times = 0;            ///< 0 for a view that has outlived its registration.
     std::uint64_t registered_at = 0;  ///< The edition since which it has been, without a break.
-    std::uint64_t published_at = 0;   ///< The first edition in which its key was given out, or 0.
+    std::uint64_t published_at = 0;   ///< The first edition in which a peer may know of it, or 0.
     /// One around it, whose key has been given out whenever its own has.
     std::optional<Registration> pool{};
     std::vector<FileWindow> windows{};
@@ -73,6 +73,7 @@ class Agent {
   [[nodiscard]] std::vector<FileWindow> windows() const;
   [[nodiscard]] std::vector<std::uint64_t> bonds() const;
   [[nodiscard]] const std::shared_ptr<const Coverage>& publish();
+  void publish_one(Local& local, const Coverage& all);
   [[nodiscard]] bool is_registered(const Registration& registration) const;
 
   const std::shared_ptr<Backend> backend_;

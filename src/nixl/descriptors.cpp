@@ -70,12 +70,12 @@ const Coverage::View* Coverage::find_view(ByteRange bytes) const {
 }
 
 // A descriptor that is within a view works while either that or its pool is registered.
-Stamp Coverage::stamp(Stamp device, std::uint64_t owner_tag, ByteRange bytes) const {
+std::pair<const Registration*, const Registration*> Coverage::find_to_stamp(ByteRange bytes) const {
   const Registration* const outer = find_outermost(bytes.offset, bytes.size_bytes);
-  if (outer == nullptr || bytes.size_bytes == 0) return device;
+  if (outer == nullptr || bytes.size_bytes == 0) return {};
   const Registration* inner = find_nested(bytes.offset, bytes.size_bytes);
   if (inner == nullptr) inner = find_view(bytes);
-  return device.with(owner_tag, *outer, inner != nullptr ? *inner : *outer);
+  return {outer, inner != nullptr ? inner : outer};
 }
 
 const Registration* Coverage::find_stamped(Stamp stamp, ByteRange bytes) const {

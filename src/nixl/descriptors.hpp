@@ -38,8 +38,9 @@ class Coverage {
   [[nodiscard]] const View* find_view(ByteRange bytes) const;
   [[nodiscard]] bool has_views() const { return !views_.empty(); }
 
-  /// That of a descriptor of these bytes, if any registration covers them.
-  [[nodiscard]] Stamp stamp(Stamp device, std::uint64_t owner_tag, ByteRange bytes) const;
+  /// The outer and the inner one that a stamp of these bytes names. Both are null, or neither.
+  [[nodiscard]] std::pair<const Registration*, const Registration*> find_to_stamp(
+      ByteRange bytes) const;
   /// One that the stamp names and that covers these bytes, or null. It looks at them all.
   [[nodiscard]] const Registration* find_stamped(Stamp stamp, ByteRange bytes) const;
 

@@ -266,14 +266,17 @@ PreparedList prepare(const OwnedAgent& self, const std::string& name, const Inte
 Integers stamp(const OwnedAgent& self, const Integers& descriptors) {
   if (self.closed()) return descriptors;
   return self.unlocked([&](Agent& agent) {
-    const auto coverage = agent.coverage();
-    const std::uint64_t owner = nixl::Stamp::tag_of(agent.backend().self()->name);
-    Integers stamped = descriptors;
+    std::vector<ByteRange> ranges;
+    std::vector<nixl::Stamp> stamps;
     for (std::size_t at = 0, rows = descriptors.rows(); at < rows; ++at) {
       const nixl::Strided each = descriptor(descriptors, at);
-      std::uint64_t& word = stamped.values[at * stamped.columns + device];
-      word = coverage->stamp(nixl::Stamp(word), owner, {each.address, each.size_bytes}).word();
+      ranges.push_back({each.address, each.size_bytes});
+      stamps.emplace_back(descriptors.row(at)[device]);
     }
+    agent.stamp(ranges, stamps);
+    Integers stamped = descriptors;
+    for (std::size_t at = 0; at < stamps.size(); ++at)
+      stamped.values[at * stamped.columns + device] = stamps[at].word();
     return stamped;
   });
 }

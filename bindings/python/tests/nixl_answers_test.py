@@ -155,6 +155,39 @@ def test_a_serialized_list_does_not_take_a_later_view_of_exactly_its_page(ranks)
     assert not receiver.pool.any()
 
 
+@pytest.mark.parametrize("has_a_view", [False, True])
+def test_a_serialized_list_does_not_outlast_its_buffer_in_a_later_pool(ranks, has_a_view):
+    sender, receiver = ranks
+    receiver.agent.deregister_memory(receiver.registered)
+    known = [register_pages_1_and_2(receiver)]
+    if has_a_view:
+        known.append(receiver.agent.register_memory([receiver.pages[1]], "DRAM"))
+    page = receiver.agent.get_xfer_descs([receiver.pages[1]], "DRAM")
+    serialized = receiver.agent.get_serialized_descs(page)
+    receiver.agent.register_memory(receiver.registered)
+    sender.meet(receiver)
+    descs = sender.agent.deserialize_descs(serialized)
+    sender.there = sender.agent.prep_xfer_dlist("receiver", descs, "DRAM")
+    for each in reversed(known):
+        receiver.agent.deregister_memory(each)
+    with pytest.raises(nixl.nixlBackendError, match="revoked"):
+        sender.move("WRITE", [1], [0])
+    assert not receiver.pool.any()
+
+
+def test_a_view_that_no_serialized_list_names_still_lasts_as_long_as_a_later_pool(ranks):
+    sender, receiver = ranks
+    receiver.agent.deregister_memory(receiver.registered)
+    view = receiver.agent.register_memory([receiver.pages[1]], "DRAM")
+    receiver.agent.register_memory([receiver.pages[2]], "DRAM")
+    receiver.agent.get_serialized_descs(receiver.agent.get_xfer_descs([receiver.pages[2]], "DRAM"))
+    receiver.agent.register_memory(receiver.registered)
+    sender.meet(receiver)
+    receiver.agent.deregister_memory(view)
+    sender.move("WRITE", [1], [1])
+    assert (receiver.pool[1] == sender.pool[1]).all()
+
+
 def test_a_serialized_list_outlasts_its_pool_only_by_a_view_that_it_knew(ranks):
     sender, receiver = ranks
     page = receiver.agent.get_xfer_descs([receiver.pages[1]], "DRAM")
