@@ -58,9 +58,8 @@ Status Dispatcher::submit(const Address& peer, const std::shared_ptr<Job>& job,
   if (const auto leaving = leaving_.lock()) {
     if (Status open = leaving->admit(process, peer); !open) return open;
   }
-  const std::uint64_t expected = process == 0 ? shared_.last_answerers.at(peer) : 0;
   job->is_by_port = peer.incarnation == 0;
-  Feeder& first = feeder_for(peer, {process, false}, expected);
+  Feeder& first = feeder_for(peer, {process, false});
   if (!job->is_push()) job->ledger = node::Ledger::of_this_process_if_any();
   if (extras.ticketed) {
     job->tickets = first.tickets_for(*job);
@@ -70,7 +69,12 @@ Status Dispatcher::submit(const Address& peer, const std::shared_ptr<Job>& job,
     }
   }
   const bool goes_round = extras.urgent && first.has_transfers();
-  Feeder& feeder = goes_round ? feeder_for(peer, {process, true}, expected) : first;
+  Feeder& feeder = goes_round ? feeder_for(peer, {process, true}) : first;
+  if (const std::uint64_t expected = process == 0 ? shared_.last_answerers.at(peer) : 0) {
+    first.presume(expected);
+    feeder.presume(expected);
+    shared_.last_answerers.forget(peer, expected);  // They know from now on.
+  }
   const Instant now = clock_now();
   job->state.trace.begin(tally_->history, now);
   if (extras.after != nullptr) {
@@ -85,9 +89,6 @@ Status Dispatcher::submit(const Address& peer, const std::shared_ptr<Job>& job,
   }
   job->state.count_in(tally_->transfers);
   feeder.add(job, now);
-  if (expected != 0 && feeder.last_answerer() == 0) job->process = expected;
-  if (expected != 0)
-    shared_.last_answerers.forget(peer, expected);  // The feeder knows from now on.
   feed_from_caller(feeder, now);
   return {};
 }
@@ -206,8 +207,7 @@ void Dispatcher::close() {
   if (thread_.joinable()) thread_.join();
 }
 
-Feeder& Dispatcher::feeder_for(const Address& peer, Feeders::key_type key,
-                               std::uint64_t last_answerer) {
+Feeder& Dispatcher::feeder_for(const Address& peer, Feeders::key_type key) {
   const std::uint64_t process = key.first;
   for (auto [at, end] = feeders_.equal_range(key); at != end; ++at) {
     if (at->second.peer() == peer) return at->second;
@@ -215,9 +215,9 @@ Feeder& Dispatcher::feeder_for(const Address& peer, Feeders::key_type key,
   Address pinned = peer;
   pinned.incarnation = process;
   return feeders_
-      .emplace(std::piecewise_construct, std::forward_as_tuple(key),
-               std::forward_as_tuple(node_.connect_to_process(pinned, completions_), process,
-                                     shared_, last_answerer))
+      .emplace(
+          std::piecewise_construct, std::forward_as_tuple(key),
+          std::forward_as_tuple(node_.connect_to_process(pinned, completions_), process, shared_))
       ->second;
 }
 
@@ -271,7 +271,7 @@ Dispatcher::Feeders Dispatcher::handle_timeouts() {
     Feeder& feeder = place->second;
     if (feeder.has_lapsed(now)) {
       if (place->first != kTyped ||
-          shared_.last_answerers.note_if_unknown(feeder.peer(), feeder.last_answerer())) {
+          shared_.last_answerers.note_if_unknown(feeder.peer(), feeder.presumed())) {
         lapsed.insert(feeders_.extract(place));
         continue;
       }

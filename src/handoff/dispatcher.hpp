@@ -62,8 +62,7 @@ class Dispatcher final : public node::Worker {
   [[nodiscard]] static std::weak_ptr<node::LaneNews> news_of(const Node& node);
   [[nodiscard]] static std::weak_ptr<const node::Leaving> leaving_of(const Node& node);
   [[nodiscard]] static node::FailedWrites* failed_writes_of(const Node& node);
-  [[nodiscard]] Feeder& feeder_for(const Address& peer, Feeders::key_type key,
-                                   std::uint64_t last_answerer = 0);
+  [[nodiscard]] Feeder& feeder_for(const Address& peer, Feeders::key_type key);
   void feed_from_caller(Feeder& feeder, Instant now);
   void run();
   [[nodiscard]] bool handle_completions();

@@ -42,11 +42,11 @@ std::string_view meaning(Errc code) {
 
 }  // namespace
 
-Feeder::Feeder(Endpoint endpoint, std::uint64_t process, Shared& shared,
-               std::uint64_t last_answerer)
+Feeder::Feeder(Endpoint endpoint, std::uint64_t process, Shared& shared)
     : endpoint_(std::move(endpoint)),
       pinned_(process != 0),
-      process_(pinned_ ? process : last_answerer),
+      process_(process),
+      presumed_(process),
       shared_(shared) {}
 
 Feeder& Feeder::of(const Completion& completion) {
@@ -68,7 +68,7 @@ void Feeder::add(std::shared_ptr<Job> job, Instant now) noexcept {
   Job& added = *job;
   added.self = std::move(job);
   added.feeder = this;
-  if (pinned_ || state_ == State::fresh) added.process = process_;
+  if (pinned_ || state_ == State::fresh) added.process = presumed_;
   added.started_at = used_at_ = now;
   if (added.is_gated) {
     ++gated_;
@@ -82,7 +82,9 @@ void Feeder::add(std::shared_ptr<Job> job, Instant now) noexcept {
   jobs_.push_back(added);
   ++jobs_by_priority_[index_of(added.priority)];
   follow_priorities();
-  advance(added);
+  if (state_ != State::sound || presumed_ == process_) return advance(added);
+  added.error = explain(Errc::peer_restarted);
+  finish(added);
 }
 
 void Feeder::cancel(Job& job) noexcept {
@@ -239,11 +241,13 @@ void Feeder::report(Job& job) noexcept {
   const std::shared_ptr<Job> last = std::move(job.self);
   if (job.error && job.is_push() && (job.in_doubt || job.in_flight > 0) && job.process != 0)
     failed_writes_.handle_failure(protocol::Incarnation{job.process}, state_ == State::resetting);
+  const Errc outcome = job.error ? job.error->code() : Errc::ok;
+  const bool tells_of_a_loss = outcome == Errc::peer_failed || outcome == Errc::peer_restarted;
   if (pinned_ && job.is_by_port) {
-    const Errc outcome = job.error ? job.error->code() : Errc::ok;
     if (outcome == Errc::ok) std::ignore = shared_.last_answerers.note(peer(), process_);
-    if (outcome == Errc::peer_failed || outcome == Errc::peer_restarted)
-      shared_.last_answerers.forget(peer(), process_);
+    if (tells_of_a_loss) shared_.last_answerers.forget(peer(), process_);
+  } else if (!pinned_ && tells_of_a_loss && !job.is_barrier) {
+    presumed_ = state_ == State::sound ? process_ : 0;
   }
   // Any other outcome would let the caller take the pages for free.
   if (job.device_failed) job.error = explain(Errc::device_failed);

@@ -52,15 +52,15 @@ class Feeder {
     std::vector<StridedCopy> strided{};
   };
 
-  /// It sends only to `process`, unless that is 0. It then expects `last_answerer`, if any.
-  Feeder(Endpoint endpoint, std::uint64_t process, Shared& shared, std::uint64_t last_answerer = 0);
+  /// It sends only to `process`, unless that is 0.
+  Feeder(Endpoint endpoint, std::uint64_t process, Shared& shared);
 
   [[nodiscard]] const Address& peer() const { return endpoint_.peer(); }
   /// It is one writer, since its own pushes are kept apart by its resets.
   [[nodiscard]] std::unique_ptr<Ticketing> tickets_for(const Job& job);
   [[nodiscard]] bool has_transfers() const { return !jobs_.empty(); }
   [[nodiscard]] bool has_work_for(std::uint64_t process) const {
-    return process == process_ && (has_transfers() || expected_ > 0);
+    return (process == process_ || process == presumed_) && (has_transfers() || expected_ > 0);
   }
   /// The oldest first.
   [[nodiscard]] const JobList<MemberHook>& transfers() const { return jobs_; }
@@ -92,9 +92,11 @@ class Feeder {
   [[nodiscard]] Instant deadline() const;
   /// Whether it has been of no use for so long that it can be destroyed.
   [[nodiscard]] bool has_lapsed(Instant now) const { return is_idle() && now >= deadline(); }
-  /// Whom its next transfer would go to, or 0 after a failure.
-  [[nodiscard]] std::uint64_t last_answerer() const {
-    return state_ == State::fresh || state_ == State::sound ? process_ : 0;
+  /// Whom the sender takes to be there, or 0. Only a transfer that reports its loss changes that.
+  [[nodiscard]] std::uint64_t presumed() const { return presumed_; }
+  /// Unless it presumes one already.
+  void presume(std::uint64_t process) noexcept {
+    if (presumed_ == 0) presumed_ = process;
   }
   void put_off_lapse(Instant now) noexcept { used_at_ = now; }
   /// Unless a write is in doubt.
@@ -175,6 +177,7 @@ class Feeder {
   std::optional<Address> redirected_;
   const bool pinned_;
   std::uint64_t process_;  // Unless it is pinned, whoever last answered a greeting.
+  std::uint64_t presumed_;
   Shared& shared_;
   const std::uint64_t writer_ = shared_.next_writer++;
   State state_ = State::fresh;

@@ -131,6 +131,7 @@ void Feeder::handle_greeted(bool devices_are_quiet, Instant now) noexcept {
   needs_reset_ = false;
   const std::uint64_t answered = endpoint_.peer_incarnation();
   if (!pinned_) process_ = answered;
+  presume(answered);
   state_ = process_ == answered ? State::sound : State::broken;
   writes_in_doubt_ = false;
   standing_ = {};
@@ -142,7 +143,7 @@ void Feeder::handle_greeted(bool devices_are_quiet, Instant now) noexcept {
   for_each(jobs_, [&](Job& job) {
     job.silence = std::max(job.silence + outage, Duration());
     job.state = job.is_gated ? TransferState::held : TransferState::moving;
-    if (job.process != 0 && job.process != answered) {
+    if ((job.process != 0 ? job.process : presumed_) != answered) {
       job.error = explain(Errc::peer_restarted);
       return finish(job);
     }

@@ -172,6 +172,64 @@ TEST_F(ASenderOfPages, AndOfTheNextThoughAStaleHandleHasFailedMeanwhile) {
   EXPECT_EQ(notify(), Errc::peer_restarted);
 }
 
+/// A push with no pages is given up before the successor has answered.
+struct ASenderThatGivesUp : ASenderOfPages {
+  void restart_and_give_up(void (Transfer::*give_up)() const) {
+    restart();
+    must(sender.inject({.action = FaultAction::stall}));
+    const Transfer unwanted = must(transfers.push(typed, {}, {}, notifying("release", 600s)));
+    (unwanted.*give_up)();
+    EXPECT_EQ(outcome_of(unwanted), Errc::cancelled);
+    sender.clear_faults();
+  }
+  void await_the_answer() {
+    await("the successor has answered", [&] {
+      return !peer->snapshot().origins.empty() &&
+             std::ranges::all_of(sender.snapshot().endpoints,
+                                 [](const auto& each) { return each.queued_operations == 0; });
+    });
+  }
+  void expect_to_hear_once() {
+    EXPECT_EQ(notify(), Errc::peer_restarted);
+    EXPECT_EQ(notify(), Errc::ok);
+  }
+};
+
+TEST_F(ASenderThatGivesUp, StillHearsOfTheRestartAfterItsPages) {
+  ASSERT_EQ(notify(), Errc::ok);
+  restart();
+  ASSERT_EQ(notify(), Errc::peer_restarted);
+  region = must(peer->register_region(memory));
+  ASSERT_EQ(push(), Errc::ok);
+  restart_and_give_up(&Transfer::cancel);
+  expect_to_hear_once();
+}
+
+TEST_F(ASenderThatGivesUp, OrIfTheSuccessorHasAnsweredMeanwhile) {
+  ASSERT_EQ(push(), Errc::ok);
+  restart_and_give_up(&Transfer::cancel);
+  await_the_answer();
+  expect_to_hear_once();
+}
+
+TEST_F(ASenderThatGivesUp, OrIfItHasRestedSince) {
+  ASSERT_EQ(notify(), Errc::ok);
+  rest();
+  restart_and_give_up(&Transfer::cancel);
+  await("its endpoint has gone", [&] {
+    transfers.let_go(0);
+    return sender.snapshot().endpoints.empty();
+  });
+  expect_to_hear_once();
+}
+
+TEST_F(ASenderThatGivesUp, OrIfItAbandonsOneThatHadLeft) {
+  ASSERT_EQ(notify(), Errc::ok);
+  restart_and_give_up(&Transfer::abandon);
+  await_the_answer();
+  expect_to_hear_once();
+}
+
 TEST_F(ASenderOfPages, HearsOfNoneIfItHasTheSuccessorsHandles) {
   ASSERT_EQ(push(), Errc::ok);
   restart();
