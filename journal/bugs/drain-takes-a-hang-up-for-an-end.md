@@ -15,7 +15,7 @@ And a sender that had said farewell was skipped, though that means only that its
 **Fix.** The first shortcut is now only for senders that have brought nothing but lookups and pings, which each session records. The second is only for those whose farewell said that their own work was over: that is one byte in the call's request, which 0.4.0 ignores.
 
 **What failed.** At first every latecomer that had brought work was waited for. An independent model that tried to break that showed that a client which starts, gets a word and exits once a second then kept a drain from ever ending.
-So the full wait is only for those that come while an earlier sender, or the node's own work, is still awaited. One that comes after that might as well have come after the end, unless it has since said that it has work: a third model showed such a one dropped after twelve seconds.
+So the full wait is only for those that come while an earlier sender, or the node's own work, is still awaited. One that came after that was let go once it hung up, which [lost its work](polled-drain-forgets-a-latecomer.md).
 
 **Considered.** An endpoint could say goodbye as it closes. That is one more packet for every short contact, and a killed process says nothing. TCP's count of unacknowledged bytes does not tell the two apart either, since an origin that closes at its last answer never acknowledges it.
 

@@ -152,6 +152,69 @@ TEST_F(Maintenance, EvenIfItCameWhenOnlyOtherLatecomersWereAwaited) {
   EXPECT_EQ(code_of(target.drain(500ms)), Errc::try_again);
 }
 
+/// A drain has found nobody to wait for but a latecomer that had hung up, and would have ended
+/// soon.
+class ADrainNearItsEnd : public Maintenance {
+ protected:
+  ADrainNearItsEnd() {
+    EXPECT_EQ(code_of(target.drain(0s)), Errc::try_again);
+    {
+      Node client = must(Node::start({}));
+      Endpoint line = client.connect(target.address());
+      must(line.get(word, at, Tag{}));
+      EXPECT_EQ(client.completions().wait(kPatience).value().code, Errc::ok);
+    }
+    await_hang_ups();
+    EXPECT_EQ(code_of(target.drain(3 * node::Farewells::kSettling)), Errc::try_again);
+  }
+  void await_hang_ups() {
+    await("all have hung up", [&] {
+      return std::ranges::all_of(target.snapshot().origins,
+                                 [](const OriginSnapshot& each) { return each.connections == 0; });
+    });
+  }
+
+  std::array<std::byte, 8> word{};
+};
+
+TEST_F(ADrainNearItsEnd, WaitsForASenderThatHangsUpBeforeItHasBeenAsked) {
+  const Inbox inbox = must(Inbox::open(target, {.slots = 1, .block_bytes = note.size()}));
+  Outbox outbox = must(Outbox::open(origin, target.address(), {.deadline = kPatience}));
+  must(must(outbox.send(note)).wait());
+  must(outbox.send(note));
+  must(origin.inject({.action = FaultAction::kill}));
+  await_hang_ups();
+  EXPECT_THAT(target.drain(4s),
+              FailsWith(Errc::try_again, origin.address().lanes[0].socket.to_string()));
+}
+
+// Its work has yet to show here, as when it waits for a GPU.
+TEST_F(ADrainNearItsEnd, AndForOneThatHasOnlyLookedButHasSaidThatItIsBusy) {
+  const node::Commitment work = must(node::Commitments::of(origin)->accept(target.incarnation()));
+  must(endpoint.ping(Tag{}));
+  ASSERT_EQ(next(), Errc::ok);
+  await("only it is awaited, and has answered", [&] {
+    return target.drain(0s).error().message().ends_with(
+        origin.address().lanes[0].socket.to_string() + ", which has work for this node");
+  });
+  must(origin.inject({.action = FaultAction::kill}));
+  await_hang_ups();
+  EXPECT_THAT(target.drain(500ms), FailsWith(Errc::try_again, "peer"));
+}
+
+TEST_F(ADrainNearItsEnd, EndsThoughEachClientIsBusyUntilItStops) {
+  const std::jthread clients([&](const std::stop_token& stop) {
+    for (; !stop.stop_requested(); std::this_thread::sleep_for(500ms)) {
+      Node client = must(Node::start({}));
+      const auto work = must(node::Commitments::of(client)->accept(target.incarnation()));
+      Endpoint line = client.connect(target.address());
+      if (line.get(word, at, Tag{})) std::ignore = client.completions().wait(kPatience);
+      std::this_thread::sleep_for(5 * node::Farewells::kSettling);
+    }
+  });
+  EXPECT_THAT(target.drain(kPatience), Succeeds());
+}
+
 TEST_F(Maintenance, ADrainWaitsForAPeersOperations) {
   while (origin.snapshot().endpoints.at(0).held != Held::by_target) {
     for (int count = 0; count < 64; ++count) std::ignore = endpoint.notify(note);

@@ -17,8 +17,6 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kBetweenSteps = 20ms;
-/// A call is answered from a look that an earlier one has asked for, so the first prove nothing.
-constexpr unsigned kTimesOfABusySender = 3;
 constexpr const char* kSlowPage = "a peer's operation, which a slow page holds up";
 
 // In the order in which work moves, so that none is missed.
@@ -56,9 +54,12 @@ bool Drainer::Sender::is_done() const {
   if (presence.is_connected) return false;
   if (is_replaced) return true;
   const bool can_be_told = answer != Answer::unable && can_be_dialled;
-  // If each of these were waited for, clients that come and go would never let it end.
-  const bool is_a_passer_by = came_too_late || ((came_late || !can_be_told) && !has_had_work);
-  if (is_a_passer_by && times_busy < kTimesOfABusySender && !presence.was_cut_off) return true;
+  if (!presence.was_cut_off) {
+    // If each of these got the slack below, clients that come and go would never let it end.
+    const bool has_only_looked = (came_late || !can_be_told) && !has_had_work;
+    if (has_only_looked && !has_answered) return true;
+    if ((has_only_looked || came_too_late) && (is_absent || !can_be_told)) return true;
+  }
   if (!can_be_told) return presence.sessions == 0;
   // Its host may have gone since it hung up, as a container's does.
   if (!is_absent) return presence.sessions == 0 && !presence.was_cut_off;
@@ -124,7 +125,7 @@ std::string Drainer::awaited_work(Node& node) {
       now - began_at_ >= Farewells::kSettling && !has_own_work(NodeCore::of(node));
 
   std::size_t awaited = 0;
-  bool awaits_an_early_one = false;
+  bool is_near_its_end = knows_all && has_finished;
   std::string first;
   for (auto& [process, sender] : senders_) {
     if (sender.endpoint) {
@@ -137,12 +138,12 @@ std::string Drainer::awaited_work(Node& node) {
       continue;
     }
     ask(node, sender, has_finished);
-    awaits_an_early_one |= !sender.came_late;
+    is_near_its_end &= sender.came_late && !sender.presence.is_connected;
     if (awaited++ > 0) continue;
     first = fmt::format("peer {}, which {}", sender.address.lanes.front().socket.to_string(),
                         sender.why_awaited());
   }
-  awaits_only_latecomers_ |= knows_all && has_finished && !awaits_an_early_one;
+  was_near_its_end_ |= is_near_its_end;
   if (awaited > 1) return fmt::format("{}, and for {} more", first, awaited - 1);
   if (awaited == 1) return first;
   if (!knows_all) return kSlowPage;
@@ -164,7 +165,7 @@ bool Drainer::survey(Node& node) {
                     .node = id.node,
                     .can_be_dialled = can_be_dialled(*address, *session),
                     .came_late = began_at_ != kNever,
-                    .came_too_late = awaits_only_latecomers_};
+                    .came_too_late = was_near_its_end_};
     Sender& sender = senders_.try_emplace(process, std::move(newcomer)).first->second;
     sender.has_had_work |= session->has_brought_work();
     if (origin.connections > 0 && (sender.is_absent || sender.is_replaced)) check_on(*session);
@@ -197,9 +198,7 @@ void Drainer::take_answers() {
                     : status == Errc::ok        ? Answer::clear
                     : status == Errc::try_again ? Answer::busy
                                                 : Answer::unable;
-    if (sender.answer != Answer::busy) continue;
-    sender.first_answered_at = std::min(sender.first_answered_at, clock_now());
-    sender.times_busy += sender.had_settled ? 1 : 0;
+    sender.has_answered |= done.ok();
   }
 }
 
@@ -213,7 +212,6 @@ void Drainer::ask(Node& node, Sender& sender, bool has_finished) {
     sender.endpoint.emplace(std::move(outbound));
   }
   if (sender.endpoint->error() && !sender.endpoint->reset()) return;
-  sender.had_settled = sender.first_answered_at <= clock_now() - Farewells::kSettling;
   static constexpr std::byte kFinished{1};
   const Call call{.service = kFarewellService, .request = {&kFinished, has_finished ? 1U : 0U}};
   sender.is_asked = sender.endpoint->call(call, Tag{sender.address.incarnation}).has_value();

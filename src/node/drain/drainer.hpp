@@ -53,15 +53,13 @@ class Drainer {
     lanes::PublicKey node{};
     bool can_be_dialled = true;  ///< Not if it listens only on the loopback of another host.
     bool came_late = false;      ///< After the drain had begun.
-    bool came_too_late = false;  ///< After it would have ended, but for those that came late.
+    bool came_too_late = false;  ///< After it would have ended, but for latecomers that hung up.
     Presence presence{};
 
     std::optional<Endpoint> endpoint{};
     Answer answer = Answer::none;
-    Instant first_answered_at = kNever;
-    unsigned times_busy = 0;  ///< In answer to calls that left once it had settled.
     bool is_asked = false;
-    bool had_settled = false;  ///< When it was last asked.
+    bool has_answered = false;  ///< So it can be asked, and its silence is no firewall's.
     bool has_failed = false;
     bool has_had_work = false;        ///< More than lookups and pings.
     bool has_lost_a_session = false;  ///< One was cut off and forgotten, since it was last here.
@@ -81,7 +79,7 @@ class Drainer {
 
   std::mutex mutex_;
   Instant began_at_ = kNever;
-  bool awaits_only_latecomers_ = false;
+  bool was_near_its_end_ = false;
   std::shared_ptr<Completions> completions_;
   std::map<std::uint64_t, Sender> senders_;  // By process.
 };
