@@ -4,6 +4,7 @@
 #include <sys/resource.h>
 
 #include <ctime>
+#include <filesystem>
 #include <fstream>
 #include <sstream>
 #include <string>
@@ -38,6 +39,28 @@ std::chrono::nanoseconds process_cpu(pid_t process) {
   clockid_t clock{};
   if (clock_getcpuclockid(process, &clock) != 0) return {};
   return time_on(clock);
+}
+
+ProcessEvents process_events(pid_t process) {
+  const std::filesystem::path folder = "/proc/" + std::to_string(process);
+  ProcessEvents events;
+  std::string line;
+  if (!std::getline(std::ifstream(folder / "stat"), line)) return events;
+  // Counted from the end of its name, which may hold anything.
+  constexpr int kMinorFaults = 7;
+  constexpr int kMajorFaults = 9;
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  for (int at = 0; at <= kMajorFaults && fields >> line; ++at) {
+    if (at == kMinorFaults || at == kMajorFaults) events.page_faults += std::stoll(line);
+  }
+  std::error_code ignored;
+  for (const auto& thread : std::filesystem::directory_iterator(folder / "task", ignored)) {
+    for (std::ifstream status(thread.path() / "status"); std::getline(status, line);) {
+      if (line.find("voluntary_ctxt_switches:") == std::string::npos) continue;
+      events.switches += std::stoll(line.substr(line.find(':') + 1));
+    }
+  }
+  return events;
 }
 
 std::uint64_t available_memory_bytes() {

@@ -19,6 +19,20 @@ void allow_all_descriptors();
 /// Zero if there is no such process.
 [[nodiscard]] std::chrono::nanoseconds process_cpu(pid_t process);
 
+struct ProcessEvents {
+  std::int64_t switches = 0;  ///< Of the threads that it has now: how often one left its core.
+  std::int64_t page_faults = 0;
+
+  friend ProcessEvents operator+(ProcessEvents a, ProcessEvents b) {
+    return {a.switches + b.switches, a.page_faults + b.page_faults};
+  }
+  friend ProcessEvents operator-(ProcessEvents a, ProcessEvents b) {
+    return {a.switches - b.switches, a.page_faults - b.page_faults};
+  }
+};
+/// Zeros if there is no such process. It reads a file for each thread.
+[[nodiscard]] ProcessEvents process_events(pid_t process);
+
 /// The largest number, if the kernel does not say.
 [[nodiscard]] std::uint64_t available_memory_bytes();
 

@@ -10,18 +10,12 @@
 
 #include <cstring>
 #include <stdexcept>
-#include <system_error>
+#include <tuple>
 
 namespace stile::bench {
 namespace {
 
 constexpr std::size_t kIpv4At = 12;  // Where SocketAddress keeps the four bytes.
-
-template <typename T>
-T checked(T result, const char* call) {
-  if (result < 0) throw std::system_error(errno, std::generic_category(), call);
-  return result;
-}
 
 bool would_wait(ssize_t result) {
   return result < 0 && (errno == EAGAIN || errno == EINTR);
@@ -67,15 +61,18 @@ std::pair<Socket, Socket> Socket::pair() {
 }
 
 // Accepted sockets inherit these options from their listener.
-Socket Socket::tcp() {
-  Socket socket(checked(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "socket"));
-  const int on = 1;
-  checked(setsockopt(socket.descriptor_, IPPROTO_TCP, TCP_NODELAY, &on, sizeof on), "setsockopt");
+Socket Socket::tcp(int flags) {
+  Socket socket(checked(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC | flags, 0), "socket"));
+  socket.set_tcp_option(TCP_NODELAY, 1);
   // The system's default may pace packets, which on loopback only costs time.
   // Reno is in every kernel, and open to every user.
   constexpr std::string_view kReno = "reno";
   setsockopt(socket.descriptor_, IPPROTO_TCP, TCP_CONGESTION, kReno.data(), kReno.size());
   return socket;
+}
+
+void Socket::set_tcp_option(int option, int value) const {
+  checked(setsockopt(descriptor_, IPPROTO_TCP, option, &value, sizeof value), "setsockopt");
 }
 
 Socket Socket::listen(const SocketAddress& address) {
@@ -95,6 +92,30 @@ Socket Socket::connect(const SocketAddress& address) {
   checked(::connect(socket.descriptor_, reinterpret_cast<const sockaddr*>(&native), sizeof native),
           "connect");
   return socket;
+}
+
+Socket Socket::listen_briskly(const SocketAddress& address) {
+  constexpr int kSecondsToSpeak = 10;
+  Socket socket = listen(address);
+  socket.spin();
+  socket.set_tcp_option(TCP_DEFER_ACCEPT, kSecondsToSpeak);
+  socket.set_tcp_option(TCP_QUICKACK, 0);
+  return socket;
+}
+
+Socket Socket::dial_briskly(const SocketAddress& address) {
+  Socket socket = tcp(SOCK_NONBLOCK);
+  socket.set_tcp_option(TCP_QUICKACK, 0);
+  const sockaddr_in native = to_native(address);
+  std::ignore =
+      ::connect(socket.descriptor_, reinterpret_cast<const sockaddr*>(&native), sizeof native);
+  return socket;
+}
+
+Socket Socket::accept_waiting() const {
+  const int accepted = accept4(descriptor_, nullptr, nullptr, SOCK_CLOEXEC | SOCK_NONBLOCK);
+  if (would_wait(accepted) || (accepted < 0 && errno == ECONNABORTED)) return {};
+  return Socket(checked(accepted, "accept"));
 }
 
 Socket Socket::datagrams(const SocketAddress& address) {

@@ -1,17 +1,26 @@
-// Blocking stream sockets for the benchmarks' own plumbing. Failures are thrown.
+// Stream sockets for the benchmarks' own plumbing. Failures are thrown.
 #pragma once
 
+#include <cerrno>
 #include <chrono>
 #include <cstddef>
 #include <span>
 #include <string>
 #include <string_view>
+#include <system_error>
 #include <type_traits>
 #include <utility>
 
 #include "stile/address.hpp"
 
 namespace stile::bench {
+
+/// The result of a system call, unless that failed.
+template <typename T>
+T checked(T result, const char* call) {
+  if (result < 0) throw std::system_error(errno, std::generic_category(), call);
+  return result;
+}
 
 /// 127.0.0.`host`, with any port.
 [[nodiscard]] SocketAddress loopback(unsigned host);
@@ -29,6 +38,14 @@ class Socket {
   [[nodiscard]] static Socket listen(const SocketAddress& address);
   [[nodiscard]] static Socket connect(const SocketAddress& address);
   [[nodiscard]] Socket accept() const;
+
+  // For a caller that polls, and whose dialler speaks first. No call on these sockets waits, and no
+  // segment or wakeup is spent on an acknowledgement that data can carry.
+  [[nodiscard]] static Socket listen_briskly(const SocketAddress& address);
+  /// If it fails, the first send does.
+  [[nodiscard]] static Socket dial_briskly(const SocketAddress& address);
+  /// Its descriptor is negative if none was waiting.
+  [[nodiscard]] Socket accept_waiting() const;
 
   /// UDP. Neither call waits or throws: what cannot be sent is lost.
   [[nodiscard]] static Socket datagrams(const SocketAddress& address);
@@ -75,7 +92,8 @@ class Socket {
 
  private:
   explicit Socket(int descriptor) : descriptor_(descriptor) {}
-  [[nodiscard]] static Socket tcp();
+  [[nodiscard]] static Socket tcp(int flags = 0);
+  void set_tcp_option(int option, int value) const;
 
   int descriptor_ = -1;
 };

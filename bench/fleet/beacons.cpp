@@ -43,6 +43,7 @@ void Beacons::run(const std::stop_token& stop) {
         own.sent = ledger_.now();
         own.echo = last.sent > Time() ? last.sent + (own.sent - last.at) : Time();
         socket_.send_to(beacon_of(job_, host), std::as_bytes(std::span(&own, 1)));
+        ++sent_;
       }
     }
     const auto timeout = std::chrono::ceil<std::chrono::milliseconds>(next - ledger_.now());

@@ -2,6 +2,7 @@
 // numbered datagram at a steady rate, and writes down the gaps in what it gets.
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <thread>
 #include <vector>
@@ -20,6 +21,7 @@ class Beacons {
   [[nodiscard]] std::vector<Silence> silences() const;
   /// Of the beacons that were sent while there was load.
   [[nodiscard]] Latencies round_trip_us() const;
+  [[nodiscard]] std::uint64_t sent() const { return sent_; }
 
  private:
   static constexpr std::uint64_t kNobody = UINT64_MAX;
@@ -52,6 +54,7 @@ class Beacons {
   std::vector<Heard> heard_;  // By host.
   std::vector<Silence> ended_;
   Latencies round_trip_us_;
+  std::atomic<std::uint64_t> sent_ = 0;
   std::jthread thread_;
 };
 

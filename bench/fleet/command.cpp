@@ -123,6 +123,9 @@ void add_flags(CLI::App& command, Flags& flags) {
       "Kill every fourth rank so many seconds in, and start it again a second later")
       ->check(CLI::Range(0.1, 3600.0))
       ->needs(ranks);
+  add("--via", flags.via, "stile, or sockets: the limit, with a bare TCP connection for each pair")
+      ->check(CLI::IsMember({"stile", "sockets"}))
+      ->needs(ranks);
   command.add_flag("--waits", flags.waits, "Record where the time goes, in trains and on hosts")
       ->group(kGroup)
       ->needs(ranks);
@@ -130,7 +133,7 @@ void add_flags(CLI::App& command, Flags& flags) {
       ->group(kGroup)
       ->needs(ranks);
   add("--beacon-ms", flags.beacon_ms, "How often hosts send the datagrams that time outages")
-      ->check(CLI::Range(1, 100))
+      ->check(CLI::Range(1, 1000))
       ->capture_default_str()
       ->needs(hosts);
 }
@@ -152,6 +155,7 @@ std::optional<Job> job_of(const CLI::App& command, const Flags& flags, NodeId no
           .ranks = flags.ranks,
           .beacon_interval = std::chrono::milliseconds(flags.beacon_ms)};
   job.notes_waits = flags.waits;
+  job.via_sockets = flags.via == "sockets";
   require(job.host < job.host_count(), "--host-index is beyond the last of --hosts");
   if (flags.restart_at > 0)
     job.restart = {.at = std::chrono::milliseconds(std::llround(flags.restart_at * 1000))};

@@ -21,6 +21,7 @@ struct Flags {
   double start_at = 0;
   double restart_at = 0;
   unsigned beacon_ms = 25;
+  std::string via = "stile";
   bool waits = false;
   bool hot_receivers = false;
   std::string record_file;

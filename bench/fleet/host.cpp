@@ -65,10 +65,15 @@ class Host {
     start_ranks();
     start_clock();
     if (on_progress) on_progress(record(false));
+    // The counts take longer to read than the CPU time, and grow less while nothing is sent.
+    wait_until([&] { return ledger_.now() >= -20ms - job_.ranks * 150us; });
+    const Usage counts_before = counts();
     wait_until([&] { return ledger_.now() >= -20ms; });
     cpu_ = -cpu_of_ranks();
     follow_traffic(on_progress);
     cpu_ += cpu_of_ranks();
+    counts_ = counts();
+    for (const auto& [name, before] : counts_before) counts_[name] -= before;
 
     const Time settled = ledger_.now() + (beacons_ ? kSpanningSettleTime : kSettleTime);
     wait_until([&] { return ledger_.now() >= settled; });
@@ -173,12 +178,26 @@ class Host {
     return cpu;
   }
 
+  [[nodiscard]] Usage counts() const {
+    Usage counts = network_usage();
+    if (beacons_) counts["datagrams"] -= static_cast<double>(beacons_->sent());
+    ProcessEvents events;
+    for (const Child& child : children_) events = events + process_events(child.pid());
+    for (const RankEntry& rank : ledger_.ranks) {
+      if (rank.killed_cpu.load() > Time()) events = events + rank.killed_events;
+    }
+    counts["switches"] = static_cast<double>(events.switches);
+    counts["page_faults"] = static_cast<double>(events.page_faults);
+    return counts;
+  }
+
   [[nodiscard]] Record record(bool is_final) const {
     Record record = Record::of(job_, ledger_, is_final);
     record.start_unix_ms = to_ms(start_.time_since_epoch());
     record.ready_ms = to_ms(ready_);
     record.busy_percent = busy_percent_;
     if (is_final) record.cpu_s = std::chrono::duration<double>(cpu_).count();
+    record.counts = counts_;
     if (beacons_) record.silences = beacons_->silences();
     if (is_final && meter_) {
       record.began_ms = to_ms(began_ - ledger_.signals().start);
@@ -202,6 +221,7 @@ class Host {
   WallTime start_;
   Time ready_{};
   Time cpu_{};
+  Usage counts_;
   std::vector<int> busy_percent_;
 };
 

@@ -56,6 +56,7 @@ struct Job {
 
   replay::Options options{};  ///< Only `check` counts.
   Config settings{};
+  bool via_sockets = false;  ///< The limit: bare TCP, which takes no faults and warms nothing up.
   std::optional<Restart> restart{};
   bool notes_waits = false;  ///< Whether to record where the time goes, which takes a little.
 

@@ -63,6 +63,21 @@ replay::Report add_up(std::span<const Record> records) {
   return report;
 }
 
+Usage cost_of_a_train(std::span<const Record> records) {
+  Usage cost;
+  double trains = 0;
+  for (const Record& record : records) {
+    if (!record.is_final) continue;
+    trains += static_cast<double>(quantiles_of(record.affected_us).n +
+                                  quantiles_of(record.bystander_us).n);
+    for (const auto& [name, count] : record.counts) cost[name] += count;
+    cost["cpu_ms"] += 1000 * record.cpu_s;
+    cost["control_frames"] += static_cast<double>(record.counters.control_frames);
+  }
+  for (auto& [name, sum] : cost) sum /= std::max(trains, 1.0);
+  return cost;
+}
+
 std::vector<Verdict::OfSecond> timeline_of(std::span<const Record> records) {
   std::size_t count = 0;
   for (const Record& record : records) count = std::max(count, record.seconds.size());
@@ -213,6 +228,7 @@ Verdict judge(std::span<const Record> records, std::span<const Outage> outages,
   Verdict verdict;
   verdict.report = add_up(records);
   verdict.report.wrong.counters += count_short_counters(hosts, records);
+  verdict.per_train = cost_of_a_train(records);
   verdict.seconds = timeline_of(records);
   verdict.start_unix_ms = records.front().start_unix_ms;
   for (const Record& record : records) {

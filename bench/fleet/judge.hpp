@@ -31,6 +31,8 @@ struct Verdict {
   };
 
   replay::Report report;  ///< A lost host's trains that had no outcome are `skipped`.
+  /// The final records' counts, cpu_ms and control_frames, for each of their trains.
+  Usage per_train;
   std::int64_t start_unix_ms = 0;
   std::int64_t latest_ready_ms = -kNeverMs;
   std::vector<OfSecond> seconds;

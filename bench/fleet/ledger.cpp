@@ -33,6 +33,12 @@ void append(std::span<Entry>& share, std::uint64_t row, const Train& train, std:
   share.back().offset = offset;
 }
 
+std::uint64_t digest_of(const Job& job, const replay::Workload& workload) {
+  std::uint64_t digest = derive_seed(replay::digest_of(workload, job.options), job.ranks);
+  digest = derive_seed(digest, job.restart ? job.restart->at.count() + 1 : 0);
+  return derive_seed(digest, job.via_sockets ? 1 : 0);
+}
+
 }  // namespace
 
 Ledger::Ledger(const Job& job, const replay::Workload& workload)
@@ -44,8 +50,7 @@ Ledger::Ledger(const Job& job, const replay::Workload& workload)
       faults(workload.faults),
       last_due(workload.trains.back().due),
       until(job.until.value_or(last_due + kGrace)),
-      digest(derive_seed(derive_seed(replay::digest_of(workload, job.options), job.ranks),
-                         job.restart ? job.restart->at.count() + 1 : 0)) {
+      digest(digest_of(job, workload)) {
   share_out(job, workload.trains, &Train::src, departures.data(), ranks, &RankEntry::departures);
   share_out(job, workload.trains, &Train::dst, arrivals.data(), ranks, &RankEntry::arrivals);
 

@@ -9,6 +9,7 @@
 
 #include "bench/fleet/job.hpp"
 #include "bench/replay/ledger.hpp"
+#include "bench/resources.hpp"
 #include "bench/shared_array.hpp"
 #include "stile/region.hpp"
 
@@ -34,6 +35,12 @@ struct Departure {
   bool is_for_first_life;     ///< It has the handle of a process that is to be killed, or has been.
   std::atomic<bool> is_over;  ///< All of the above is final.
   std::atomic<bool> is_lost;  ///< Its sender was killed first.
+
+  /// Tells its receiver from all others. A successor is another, so that work for the dead fails
+  /// none of its.
+  [[nodiscard]] std::uint64_t peer() const {
+    return std::uint64_t{train.dst} * 2 + (is_for_first_life ? 1 : 0);
+  }
 };
 
 /// A train, at its receiver.
@@ -63,7 +70,9 @@ struct RankEntry {
   // Since the start, in all its lives, if the job notes waits.
   std::atomic<Time> harness_cpu;
   std::atomic<Time> node_cpu;
-  std::atomic<Time> killed_cpu;  ///< What its first process had used.
+  // What its first process had used, if that was killed. The time is set last.
+  std::atomic<Time> killed_cpu;
+  ProcessEvents killed_events;
 };
 
 /// The process that has taken a killed one's place.

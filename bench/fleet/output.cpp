@@ -42,10 +42,18 @@ std::string outage_line(const Verdict::OfOutage& outage) {
                      outage.failed_trains);
 }
 
+std::string cost_line(Usage cost) {
+  return fmt::format(
+      "a train   {:.3f} ms of CPU, {:.2f} dials, {:.2f} segments, {:.2f} datagrams, {:.2f} control "
+      "frames, {:.2f} switches, {:.2f} page faults\n",
+      cost["cpu_ms"], cost["dials"], cost["segments"], cost["datagrams"], cost["control_frames"],
+      cost["switches"], cost["page_faults"]);
+}
+
 }  // namespace
 
 std::string as_table(const Verdict& verdict, bool with_timeline) {
-  std::string table = as_table(verdict.report);
+  std::string table = as_table(verdict.report) + cost_line(verdict.per_train);
   const auto add_if = [&](bool condition, const std::string& line) {
     if (condition) table += line + "\n";
   };
@@ -87,6 +95,7 @@ nlohmann::ordered_json as_json(const Verdict& verdict) {
   using Json = nlohmann::ordered_json;
   Json json = as_json(verdict.report);
   json.update({{"passed", verdict.passed()},
+               {"per_train", verdict.per_train},
                {"start_unix_ms", verdict.start_unix_ms},
                {"latest_ready_ms", verdict.latest_ready_ms},
                {"missing_hosts", verdict.missing},

@@ -1,6 +1,7 @@
 #include "bench/fleet/rank.hpp"
 
 #include <fmt/core.h>
+#include <sys/prctl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -11,7 +12,6 @@
 #include "bench/child.hpp"
 #include "bench/fleet/receiver.hpp"
 #include "bench/fleet/sender.hpp"
-#include "bench/or_throw.hpp"
 #include "bench/resources.hpp"
 
 namespace stile::bench::fleet {
@@ -49,7 +49,9 @@ void Rank::run() const {
     ledger.signals().await(Phase::running);
     std::this_thread::sleep_for(-ledger.now());
     const Time cpu_at_start = process_cpu(first.pid());
+    const ProcessEvents events_at_start = process_events(first.pid());
     std::this_thread::sleep_for(job.restart->at - ledger.now());
+    entry().killed_events = process_events(first.pid()) - events_at_start;
     entry().killed_cpu = process_cpu(first.pid()) - cpu_at_start;
   }
   const Time back_at = job.restart->at + job.restart->down_for;
@@ -70,18 +72,18 @@ void Rank::live() const {
                        });
 
   Receiver receiver(*this);
-  Node agent = or_throw(Node::start(placement.config_of(node)));
-  const Region region = or_throw(
-      agent.register_region(receiver.memory(), Rights::write | Rights::atomic, &own.doorbell));
-  Sender sender(*this, agent);
-  own.handle = region.handle();
+  const std::unique_ptr<Carrier> carrier =
+      (job.via_sockets ? via_sockets : via_stile)(*this, receiver.memory());
+  Sender sender(*this, *carrier);
+  prctl(PR_SET_TIMERSLACK, 1);  // Or every train would be issued 50 us late.
+  own.handle = carrier->handle();
   if (is_successor) {
     ledger.successors[node].handle = own.handle;
     ledger.successors[node].is_known = true;
   } else {
     own.stage = Stage::ready;
     signals.await(Phase::running);
-    sender.warm_up();
+    carrier->warm_up();
   }
 
   CpuReport cpu;
@@ -89,7 +91,7 @@ void Rank::live() const {
     const std::uint32_t rings = own.doorbell.rings();
     if (signals.phase >= Phase::auditing) break;
     for (; !faults.empty() && faults.front().from <= ledger.now(); faults.pop_front()) {
-      or_throw(agent.inject(placement.lane_fault(faults.front())));
+      carrier->inject(faults.front());
       ++own.faults_applied;
     }
     if (job.notes_waits) cpu.update(own, ledger.now());
@@ -98,13 +100,11 @@ void Rank::live() const {
         std::min(sender.step(), faults.empty() ? replay::kNever : faults.front().from);
     if (sender.finished() && faults.empty() && is_successor == job.restarts(node))
       own.stage = Stage::sent;
-    if (const Time now = ledger.now(); alarm > now) {
-      own.doorbell.wait(rings, std::min(alarm, now + std::chrono::hours(1)) - now);
-    }
+    carrier->wait(rings, alarm);
   }
 
   receiver.audit();
-  own.counters = agent.snapshot().counters;
+  own.counters = carrier->counters();
   rusage usage{};
   getrusage(RUSAGE_SELF, &usage);
   own.peak_rss_kib = usage.ru_maxrss;

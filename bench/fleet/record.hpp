@@ -105,7 +105,9 @@ struct Record {
   replay::Wrong wrong{};
   Counters counters{};
   std::uint64_t faults_applied = 0;
-  double cpu_s = 0;
+  double cpu_s = 0;  ///< Of its ranks, from the start until its last train in or out had ended.
+  /// In the same time: their switches and page_faults, and network_usage() without the beacons.
+  Usage counts{};
   double peak_rss_mib = 0;
   double peak_node_rss_mib = 0;
   std::int64_t last_outcome_ms = 0;

@@ -59,6 +59,7 @@ void visit(Record& record, const auto& value, const auto& list) {
   }
   value("faults_applied", record.faults_applied);
   value("cpu_s", record.cpu_s);
+  value("counts", record.counts);
   value("peak_rss_mib", record.peak_rss_mib);
   value("peak_node_rss_mib", record.peak_node_rss_mib);
   value("last_outcome_ms", record.last_outcome_ms);

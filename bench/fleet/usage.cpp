@@ -28,21 +28,6 @@ void add_cores(Usage& usage) {
   usage["cores"] = static_cast<double>(ticks.all) / per_second;
 }
 
-// The file has a line of names and then one of values, for each protocol.
-void add_tcp(Usage& usage) {
-  std::map<std::string, double> tcp;
-  std::ifstream file("/proc/net/snmp");
-  for (std::string head, row; std::getline(file, head) && std::getline(file, row);) {
-    if (!head.starts_with("Tcp:")) continue;
-    std::istringstream names(head.substr(4));
-    std::istringstream values(row.substr(4));
-    for (std::string name; names >> name;) values >> tcp[name];
-  }
-  usage["dials"] = tcp["ActiveOpens"];
-  usage["segments"] = tcp["OutSegs"];
-  usage["retransmits"] = tcp["RetransSegs"];
-}
-
 double seconds_short_of_cores() {
   constexpr std::string_view kTotal = "total=";
   std::ifstream file("/proc/pressure/cpu");
@@ -53,6 +38,24 @@ double seconds_short_of_cores() {
 }
 
 }  // namespace
+
+// The file has a line of names and then one of values, for each protocol.
+Usage network_usage() {
+  std::map<std::string, double> all;
+  std::ifstream file("/proc/net/snmp");
+  for (std::string head, row; std::getline(file, head) && std::getline(file, row);) {
+    std::istringstream names(head);
+    std::istringstream values(row);
+    std::string protocol;
+    names >> protocol;
+    values >> protocol;
+    for (std::string name; names >> name;) values >> all[protocol + name];
+  }
+  return {{"dials", all["Tcp:ActiveOpens"]},
+          {"segments", all["Tcp:OutSegs"]},
+          {"retransmits", all["Tcp:RetransSegs"]},
+          {"datagrams", all["Udp:OutDatagrams"]}};
+}
 
 UsageMeter::UsageMeter() {
   std::error_code ignored;
@@ -74,7 +77,7 @@ Usage UsageMeter::read() {
     usage["others"] += most;
   }
   add_cores(usage);
-  add_tcp(usage);
+  usage.merge(network_usage());
   return usage;
 }
 

@@ -15,8 +15,11 @@ namespace stile::bench::fleet {
 /// - nodes, harness and others are who ran: Stile's threads, the benchmark's, and other programs.
 ///   The last are counted on any core.
 /// - In `short_of_cores` of the `wall` time, some thread was waiting for a core.
-/// - dials, segments and retransmits count TCP's, as sent.
+/// - dials, segments and retransmits count TCP's, as sent, and datagrams UDP's.
 using Usage = std::map<std::string, double>;
+
+/// The last four alone. They are of all programs in this network namespace.
+[[nodiscard]] Usage network_usage();
 
 class UsageMeter {
  public:

@@ -20,7 +20,6 @@ WaitWatch::Key WaitWatch::key_of(const Departure& departure) const {
 
 void WaitWatch::note_issue(Departure& departure) {
   read_changes();
-  departure.connected = departure.issued;
   departure.was_cold = !lanes_up_.contains(key_of(departure));
   if (departure.was_cold) unconnected_.emplace(key_of(departure), &departure);
 }

@@ -114,8 +114,13 @@ void run_ranks(fleet::Job job, const Arguments& arguments) {
   size.nodes = job.nodes();
   size.hot_receivers = arguments.fleet.hot_receivers;
   std::vector<fleet::Run> runs;
-  for (const std::string& name :
-       arguments.only.empty() ? std::vector<std::string>{"run", "control"} : arguments.only) {
+  std::vector<std::string> names = arguments.only;
+  if (names.empty() && !job.via_sockets) names.emplace_back("run");
+  if (arguments.only.empty()) names.emplace_back("control");
+  for (const std::string& name : names) {
+    if (job.via_sockets && name != "control") {
+      throw std::runtime_error("sockets have no lanes to fault, so their only run is `control`");
+    }
     if (name != "run" && name != "control" && name != "absent") {
       throw std::runtime_error("a fleet of ranks has only the runs `run`, `control` and `absent`");
     }
