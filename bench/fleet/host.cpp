@@ -160,7 +160,8 @@ class Host {
   }
 
   void wait_until(const std::function<bool()>& condition) const {
-    for (; !condition(); std::this_thread::sleep_for(10ms)) {
+    for (unsigned turn = 0; !condition(); std::this_thread::sleep_for(10ms)) {
+      if (turn++ % 10 != 0) continue;  // The kernel looks at every child.
       siginfo_t ended{};
       if (waitid(P_ALL, 0, &ended, WEXITED | WNOHANG | WNOWAIT) != 0 || ended.si_pid == 0) continue;
       const auto child = std::ranges::find(children_, ended.si_pid, &Child::pid);

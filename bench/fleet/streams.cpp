@@ -82,9 +82,13 @@ bool OutStream::read(std::span<std::byte> scratch) {
 
 bool InStream::write() {
   if (answers_.empty()) return true;
-  const ssize_t sent = send(descriptor(), answers_.data(), answers_.size(), MSG_NOSIGNAL);
+  const auto bytes = std::as_bytes(std::span(answers_)).subspan(written_bytes_);
+  const ssize_t sent = send(descriptor(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
   if (sent < 0) return errno == EAGAIN;
-  answers_.erase(answers_.begin(), answers_.begin() + sent);
+  written_bytes_ += sent;
+  if (sent < std::ssize(bytes)) return true;
+  answers_.clear();
+  written_bytes_ = 0;
   return true;
 }
 
@@ -102,10 +106,9 @@ bool InStream::go_on() {
         !fits(header_.offset + slot_offset(train, train.blocks))) {
       return false;
     }
+    answers_.reserve(train.blocks);
   } else {
-    const std::uint64_t fetched = (*reinterpret_cast<std::uint64_t*>(&region_[header_.offset]))++;
-    const auto answer = std::as_bytes(std::span(&fetched, 1));
-    answers_.insert(answers_.end(), answer.begin(), answer.end());
+    answers_.push_back((*reinterpret_cast<std::uint64_t*>(&region_[header_.offset]))++);
   }
   if (blocks_begun_ < train.blocks) {
     wanted_ =

@@ -89,7 +89,8 @@ class InStream final : public Stream {
   TrainHeader header_;
   std::uint64_t blocks_begun_ = 0;
   std::span<std::byte> wanted_ = std::as_writable_bytes(std::span(&header_, 1));
-  std::vector<std::byte> answers_;
+  std::vector<std::uint64_t> answers_;
+  std::size_t written_bytes_ = 0;  // Of those.
 };
 
 }  // namespace stile::bench::fleet

@@ -18,8 +18,8 @@ namespace stile::bench::fleet {
 namespace {
 
 constexpr std::size_t kScratchBytes = 32 << 10;
-// The host's ring of the doorbell does not end this sleep.
-constexpr Time kLongestSleep = std::chrono::milliseconds(500);
+// The host's ring of the doorbell ends no sleep here, so a rank that has sent all keeps looking.
+constexpr Time kLookEvery = std::chrono::milliseconds(500);
 
 class ViaSockets final : public Carrier {
  public:
@@ -66,7 +66,7 @@ class ViaSockets final : public Carrier {
     const Time now = rank_.ledger.now();
     const bool has_work = alarm <= now || (!completions_.empty() && now < rank_.ledger.until);
     if (!has_work && (alarm < alarm_ || alarm_ <= now)) {
-      set_alarm(std::min(alarm, now + kLongestSleep));
+      set_alarm(alarm == replay::kNever ? now + kLookEvery : alarm);
     }
     std::array<epoll_event, 64> events;
     const int count = epoll_wait(poller_, events.data(), events.size(), has_work ? 0 : -1);
@@ -100,7 +100,8 @@ class ViaSockets final : public Carrier {
 
   template <typename End>
   End& keep(Socket socket, auto&&... more) {
-    const int descriptor = socket.descriptor();
+    const std::size_t descriptor = socket.descriptor();
+    if (descriptor >= streams_.size()) streams_.resize(descriptor + 1);
     auto& stream = streams_[descriptor] = std::make_unique<End>(std::move(socket), more...);
     return static_cast<End&>(*stream);
   }
@@ -113,7 +114,7 @@ class ViaSockets final : public Carrier {
       Stream& stream = keep<InStream>(std::move(socket), key_, region_);
       return settle(stream, stream.read(scratch_.bytes()), /*is_new=*/true);
     }
-    Stream& stream = *streams_.at(event.data.fd);
+    Stream& stream = *streams_[event.data.fd];
     const bool lives = ((event.events & EPOLLIN) == 0 || stream.read(scratch_.bytes())) &&
                        (event.events & (EPOLLERR | EPOLLHUP | EPOLLRDHUP)) == 0 && stream.write();
     settle(stream, lives, /*is_new=*/false);
@@ -133,7 +134,7 @@ class ViaSockets final : public Carrier {
       out->fail();
       std::erase_if(peers_, [out](const auto& peer) { return peer.second == out; });
     }
-    streams_.erase(stream.descriptor());
+    streams_[stream.descriptor()].reset();
   }
 
   const Rank& rank_;
@@ -145,7 +146,7 @@ class ViaSockets final : public Carrier {
   Time alarm_ = Time::min();
   const Buffer scratch_{kScratchBytes};
   std::vector<Completion> completions_;
-  std::unordered_map<int, std::unique_ptr<Stream>> streams_;  // By descriptor.
+  std::vector<std::unique_ptr<Stream>> streams_;  // By descriptor.
   std::unordered_map<std::uint64_t, OutStream*> peers_;
   Counters counters_;
 };
