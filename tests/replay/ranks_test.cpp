@@ -2,6 +2,7 @@
 #include <future>
 
 #include "bench/fleet/receiver.hpp"
+#include "bench/fleet/streams.hpp"
 #include "replay/replay_fixture.hpp"
 
 namespace stile::bench::replay {
@@ -20,6 +21,24 @@ TEST_F(Ranks, OnOneHostDeliverEveryTrainThroughThePortFaults) {
   EXPECT_EQ(run["handoffs"]["done"], 3 * 80);
   EXPECT_EQ(run["wire"]["payload_bytes"], 3 * 80 * 70'001);
   EXPECT_EQ(run["faults_applied"], 3);
+}
+
+// The larger blocks fill a socket's buffer, so both ends have to resume in mid-block.
+TEST_F(Ranks, DeliverEveryTrainOverBareSocketsToo) {
+  for (const int block_bytes : {1, 4096, 1'500'001}) {
+    const Finished finished =
+        bench(fmt::format("scenario fleet --ranks 3 --seconds 1 --scale 0.4 --block-bytes {} "
+                          "--long-tailed --via sockets --json out.json",
+                          block_bytes));
+    ASSERT_EQ(finished.exit_status, 0) << finished.output;
+    const json run = read_json("out.json")["control"];
+    EXPECT_EQ(run["handoffs"]["done"], 3 * 32);
+    EXPECT_EQ(run["wire"]["payload_bytes"], 3 * 32 * block_bytes);
+    EXPECT_EQ(run["wire"]["control_frames"], 0);
+    for (const char* cost : {"cpu_ms", "dials", "segments", "switches"}) {
+      EXPECT_GT(run["per_train"][cost], 0) << cost;
+    }
+  }
 }
 
 TEST_F(Ranks, SayWhereTheTimeWent) {
@@ -71,6 +90,8 @@ TEST_F(Ranks, RefuseWhatTheyCannotDo) {
   EXPECT_THAT(hosts("0 --hosts 127.0.0.1,127.0.0.2 --ranks 2049"), HasSubstr("4098 nodes"));
   EXPECT_THAT(hosts("1 --hosts 127.0.0.1 --ranks 2 --no-key"), HasSubstr("beyond the last"));
   EXPECT_THAT(hosts("0 --hosts 127.0.0.1:65530 --ranks 2 --no-key"), HasSubstr("four for each"));
+  EXPECT_THAT(bench("scenario fleet --ranks 2 --via sockets --only run").output,
+              HasSubstr("no lanes to fault"));
   directory.write("other.json", "{}");
   EXPECT_THAT(bench("judge other.json").output, HasSubstr("no host's record"));
 }
@@ -130,6 +151,81 @@ TEST_F(RankReceiver, NoticesALateCopyOfAnAdd) {
   announce(2);
   announce(3);
   EXPECT_EQ(audit().counters, 1);
+}
+
+// The test is the network between the two ends of a bare connection.
+class BareStreams : public RankReceiver {
+ protected:
+  BareStreams() {
+    auto [sending, from_sender] = Socket::pair();
+    auto [receiving, from_receiver] = Socket::pair();
+    sending.spin();
+    receiving.spin();
+    at_sender = std::move(from_sender);
+    at_receiver = std::move(from_receiver);
+    out.emplace(std::move(sending), ledger, completions);
+    in.emplace(std::move(receiving), rank.entry().handle.key, receiver.memory());
+    for (std::uint64_t block = 0; block < kTrain.blocks; ++block) {
+      Pattern{}.fill(std::span(blocks).subspan(block * kTrain.block_bytes, kTrain.block_bytes),
+                     fleet::Rank::seed_of(rank.entry().handle, 0, block));
+    }
+  }
+
+  void send(RegionKey key) {
+    out->queue(7, ledger.departures[0], key, blocks);
+    ASSERT_TRUE(out->write());
+  }
+  /// Passes on what is waiting, so many bytes at a time. False if `stream` gave up.
+  bool pass(const Socket& from, const Socket& to, fleet::Stream& stream, std::size_t step) {
+    std::vector<std::byte> bytes(step);
+    while (const std::size_t count = from.receive_waiting(bytes)) {
+      to.send(std::span(bytes).first(count));
+      if (!stream.read(scratch)) return false;
+      receiver.step();
+    }
+    return true;
+  }
+  void expect_delivery(std::size_t step) {
+    send(rank.entry().handle.key);
+    ASSERT_TRUE(pass(at_sender, at_receiver, *in, step));
+    ASSERT_TRUE(pass(at_receiver, at_sender, *out, step));
+    EXPECT_EQ(audit().total(), 0);
+    EXPECT_EQ(ledger.arrivals[0].announced, 2);
+    EXPECT_THAT(completions, testing::ElementsAre(testing::FieldsAre(7, 0, Errc::ok),
+                                                  testing::FieldsAre(7, 1, Errc::ok)));
+  }
+
+  std::vector<std::byte> blocks = std::vector<std::byte>(kTrain.blocks * kTrain.block_bytes);
+  std::array<std::byte, 1500> scratch{};
+  std::vector<Completion> completions;
+  Socket at_sender;
+  Socket at_receiver;
+  std::optional<fleet::OutStream> out;
+  std::optional<fleet::InStream> in;
+};
+
+TEST_F(BareStreams, CountABlockOnlyOnceItsLastByteHasCome) {
+  expect_delivery(1);
+}
+
+TEST_F(BareStreams, LandATrainThatComesAllAtOnce) {
+  expect_delivery(4096);
+}
+
+TEST_F(BareStreams, FailATrainThatWasMeantForAnotherProcess) {
+  send(RegionKey{99});
+  EXPECT_FALSE(pass(at_sender, at_receiver, *in, 4096));
+  EXPECT_THAT(receiver.memory(), testing::Each(std::byte{}));
+  out->fail();
+  EXPECT_THAT(completions, testing::ElementsAre(testing::FieldsAre(7, 0, Errc::peer_failed),
+                                                testing::FieldsAre(7, 0, Errc::peer_failed)));
+}
+
+TEST_F(BareStreams, RefuseATrainThatWouldPassTheEndOfTheRegion) {
+  ledger.departures[0].offset = fleet::kGuardBytes;
+  send(rank.entry().handle.key);
+  EXPECT_FALSE(pass(at_sender, at_receiver, *in, 4096));
+  EXPECT_THAT(receiver.memory(), testing::Each(std::byte{}));
 }
 
 }  // namespace
