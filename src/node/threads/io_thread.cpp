@@ -5,7 +5,6 @@
 #include <pthread.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
-#include <sys/timerfd.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -76,14 +75,14 @@ int longest_sleep_ms(Instant now) {
 
 Status IoThread::start() {
   os::File epoll(epoll_create1(EPOLL_CLOEXEC));
-  os::File clock(timerfd_create(CLOCK_MONOTONIC, TFD_CLOEXEC));
+  Alarm clock = Alarm::open();
   os::File bell(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK));
   // An edge needs no read.
-  const auto add = [&](const os::File& file, os::File* known_as) {
+  const auto add = [&](const os::File& file, void* known_as) {
     epoll_event event{.events = EPOLLIN | EPOLLET, .data = {.ptr = known_as}};
     return epoll_ctl(epoll.get(), EPOLL_CTL_ADD, file.get(), &event) == 0;
   };
-  if (!epoll || !clock || !bell || !add(clock, &clock_) || !add(bell, &bell_)) {
+  if (!epoll || !clock.file() || !bell || !add(clock.file(), &clock_) || !add(bell, &bell_)) {
     return lanes::system_failure("set up an I/O thread");
   }
   const auto trade = [&] {
@@ -414,10 +413,7 @@ void IoThread::wait_for_work() {
   Instant now = clock_now();
   for (; ready_.empty() && !has_mail() && !scheduler_.is_stopping(); now = clock_now()) {
     if (now >= awake_until) {
-      if (now - rested_at_ < 2 * kLongSleep) put_off_needless_timers();
-      asleep_.store(true);
-      if (!has_mail()) poll(true);
-      asleep_.store(false, std::memory_order_relaxed);
+      sleep(now);
     } else if (now - polled_at_ >= kPollEvery || scheduler_.busy_poll() > Duration()) {
       poll(false);
     } else {
@@ -428,21 +424,36 @@ void IoThread::wait_for_work() {
   usual_wait_ += (std::min(now - worked_at_, 4 * kSleepCost) - usual_wait_) / 8;
 }
 
+// Where work comes seldom, each piece would wake the thread once more by its timer. Where it comes
+// often, that is cheaper than setting the clock twice for each.
+void IoThread::sleep(Instant now) {
+  const bool is_seldom = now - rested_at_ < 2 * kLongSleep;
+  if (is_seldom) put_off_needless_timers();
+  set_clock(is_seldom);
+  asleep_.store(true);
+  if (!has_mail()) poll(true);
+  asleep_.store(false, std::memory_order_relaxed);
+}
+
 void IoThread::poll(bool block) {
   std::array<epoll_event, 64> events;
-  const int sleep_ms = block ? longest_sleep_ms(std::max(polled_at_, worked_at_)) : 0;
+  // No timer runs ahead of bytes that came before it was due.
+  Instant heard_until = std::max(polled_at_, worked_at_);
+  const int sleep_ms = block ? longest_sleep_ms(heard_until) : 0;
   const int count = epoll_wait(epoll_.get(), events.data(), events.size(), sleep_ms);
   if (block && count == 0) figures->pinning.note_pause();
   polled_at_ = clock_now();
   for (const epoll_event& event : std::span(events).first(std::max(count, 0))) {
     if (event.data.ptr == &clock_) {
-      expire_timers();
+      clock_set_for_ = kNever;
+      heard_until = polled_at_;
     } else if (event.data.ptr != &bell_) {
       Task& task = *static_cast<Task*>(event.data.ptr);
       task.events_ |= static_cast<std::uint16_t>(event.events);
       make_ready(task);
     }
   }
+  if (std::cmp_less(count, events.size())) expire_timers(heard_until);
 }
 
 // A task never puts its timer off: it runs early, and asks again.
@@ -454,7 +465,6 @@ void IoThread::add_timer(Task& task, Instant at) {
   drop_timer(task);
   task.timer_ = at;
   timers_.insert(task);
-  if (at < clock_set_for_) arm_clock();
 }
 
 void IoThread::drop_timer(Task& task) {
@@ -462,8 +472,6 @@ void IoThread::drop_timer(Task& task) {
   task.timer_ = kNever;
 }
 
-// Where work comes seldom, each piece would otherwise wake the thread once more. Where it comes
-// often, that is cheaper than setting the clock twice for each.
 void IoThread::put_off_needless_timers() {
   while (!timers_.empty()) {
     Task& task = *timers_.begin();
@@ -472,27 +480,20 @@ void IoThread::put_off_needless_timers() {
     drop_timer(task);
     add_timer(task, at);
   }
-  if ((timers_.empty() ? kNever : timers_.begin()->timer_) != clock_set_for_) arm_clock();
 }
 
-void IoThread::expire_timers() {
-  while (!timers_.empty() && timers_.begin()->timer_ <= polled_at_) {
+void IoThread::expire_timers(Instant now) {
+  while (!timers_.empty() && timers_.begin()->timer_ <= now) {
     Task& task = *timers_.begin();
     drop_timer(task);
     make_ready(task);
   }
-  clock_set_for_ = kNever;
-  if (!timers_.empty()) arm_clock();
 }
 
-void IoThread::arm_clock() {
-  clock_set_for_ = timers_.empty() ? kNever : timers_.begin()->timer_;
-  // Zero stops it.
-  const auto ns =
-      timers_.empty() ? 0 : std::max<std::int64_t>(1, clock_set_for_.time_since_epoch().count());
-  const itimerspec when{
-      .it_value = {.tv_sec = ns / std::nano::den, .tv_nsec = ns % std::nano::den}};
-  STILE_CHECK(timerfd_settime(clock_.get(), TFD_TIMER_ABSTIME, &when, nullptr) == 0);
+void IoThread::set_clock(bool exactly) {
+  const Instant first = timers_.empty() ? kNever : timers_.begin()->timer_;
+  if (exactly ? first != clock_set_for_ : first < clock_set_for_)
+    clock_.set(clock_set_for_ = first);
 }
 
 }  // namespace stile::node

@@ -16,6 +16,7 @@
 #include <optional>
 #include <thread>
 
+#include "node/threads/alarm.hpp"
 #include "node/threads/load.hpp"
 #include "node/threads/runner.hpp"
 #include "node/threads/task.hpp"
@@ -116,18 +117,19 @@ class IoThread {
 
   [[nodiscard]] Instant stay_awake_until() const;
   void wait_for_work();
+  void sleep(Instant now);
   void poll(bool block);
   void add_timer(Task& task, Instant at);
   void drop_timer(Task& task);
   void put_off_needless_timers();
-  void expire_timers();
-  void arm_clock();
+  void expire_timers(Instant now);
+  void set_clock(bool exactly);
 
   // Fixed before it starts.
   Scheduler& scheduler_;
   os::Cores cores_;  // Empty if it runs wherever its maker may.
   os::File epoll_;
-  os::File clock_;
+  Alarm clock_;
   os::File bell_;
   Runner first_;
   std::atomic<bool> started_{false};
@@ -152,7 +154,7 @@ class IoThread {
   Task* running_ = nullptr;
   std::size_t ready_with_lanes_ = 0;
   Timers timers_;
-  Instant clock_set_for_ = kNever;
+  Instant clock_set_for_ = kNever;  // It is needed only for sleeping.
   Instant polled_at_{};
   Instant worked_at_{};
   Instant rested_at_{};  // When its last long sleep ended.
