@@ -36,6 +36,7 @@ constexpr std::chrono::microseconds kPollEvery{5};
 constexpr Duration kSleepCost = std::chrono::microseconds(75);
 /// Work that follows such a pause is most likely followed by another.
 constexpr std::chrono::milliseconds kLongSleep{3};
+constexpr std::chrono::milliseconds kLongestNap{10};
 constexpr std::chrono::milliseconds kSurveyEvery{1};
 /// No run takes so long by its own work, and seldom for want of a core.
 constexpr std::chrono::milliseconds kStuckAfter{250};
@@ -352,10 +353,10 @@ IoThread* IoThread::roomier_place(Task& task, Instant now) {
 std::optional<Task::Next> IoThread::call(Task& task, Instant now) {
   const std::uint32_t events = std::exchange(task.events_, 0);
   if (events != 0) task.watched_ = 0;
+  if (!std::exchange(is_watched_, true)) scheduler_.watchdog_.note_awake(now);
   running_ = &task;
   running_since_.store(now, std::memory_order_relaxed);
   std::uint64_t turn = ++turn_;
-  scheduler_.watchdog_.note_run();
 
   Task::Next next;
   try {
@@ -430,6 +431,9 @@ void IoThread::sleep(Instant now) {
   const bool is_seldom = now - rested_at_ < 2 * kLongSleep;
   if (is_seldom) put_off_needless_timers();
   set_clock(is_seldom);
+  // If it is sure to be back so soon, the watchdog's alarm can be stopped then.
+  const bool is_a_nap = clock_set_for_ <= now + kLongestNap;
+  if (!is_a_nap && std::exchange(is_watched_, false)) scheduler_.watchdog_.note_asleep();
   asleep_.store(true);
   if (!has_mail()) poll(true);
   asleep_.store(false, std::memory_order_relaxed);

@@ -163,6 +163,7 @@ class IoThread {
   Instant promoted_at_{};
   // When it last found no thread with room: for other work, and for bulk.
   std::array<Instant, 2> crowded_out_at_{};
+  bool is_watched_ = false;  // The watchdog takes it for awake.
   bool in_bulk_ = false;  // The last connection that it ran.
 };
 
