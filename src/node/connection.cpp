@@ -16,6 +16,7 @@ Connection::Connection(Context& context) : context_(context) {}
 Connection::~Connection() = default;
 
 Task::Next Connection::run(std::uint32_t events) {
+  only_trims_ = false;
   if (detached_) return linger(events);
   if (ran_out_of_memory_ || hanging_up_) return hang_up();
   if (mover_ && mover_->give_up_if_left_behind()) return hang_up();
@@ -48,7 +49,7 @@ Task::Next Connection::run(std::uint32_t events) {
       const Instant now = clock_now();
       // A turn that found nothing has still made buffers to look with.
       if (turn.moved_bytes || trim_at_ == kNever) trim_at_ = trim_time(now);
-      if (now >= trim_at_) {
+      if (is_time_to_trim(trim_at_, now)) {
         trim();
         link_->trim();
         if (mover_) mover_->trim();
@@ -56,6 +57,7 @@ Task::Next Connection::run(std::uint32_t events) {
         next.move = Move::home;
       }
       next.at = std::min({interest.until, turn.pulls_due, trim_at_});
+      only_trims_ = next.at == trim_at_;
       return next;
     }
   }

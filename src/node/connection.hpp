@@ -20,6 +20,8 @@ class Connection : public Task {
   Next run(std::uint32_t events) final;
   /// The link may be in the middle of anything, so it is given up.
   Next handle_no_memory() noexcept final;
+  Instant put_off_timer(Instant at) noexcept final { return only_trims_ ? trim_at_ : at; }
+  bool trims_at(Instant at) noexcept final { return only_trims_ && at == trim_at_; }
 
  protected:
   /// The short system calls that a connection makes in a row before others get a turn.
@@ -99,6 +101,7 @@ class Connection : public Task {
 
   bool hanging_up_ : 1 = false;
   bool detached_ : 1 = false;
+  bool only_trims_ : 1 = false;  // Its last run has asked for no timer ahead of `trim_at_`.
   bool ran_out_of_memory_ : 1 = false;
   movers::Mover::Stage told_stage_ = movers::Mover::Stage::open;
   Instant trim_at_ = kNever;

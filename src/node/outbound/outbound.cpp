@@ -123,6 +123,11 @@ Instant Outbound::put_off_timer(Instant at) noexcept {
   return timer_ = std::min(origin_.deadline(), trim_at_);
 }
 
+bool Outbound::trims_at(Instant at) noexcept {
+  const std::unique_lock lock(mutex_, std::try_to_lock);
+  return lock && at == trim_at_;
+}
+
 void Outbound::start_work(Instant now) {
   if (!origin_.is_waiting() && !origin_.is_set_aside()) {
     // One that is connected has measured its own peer.
@@ -148,7 +153,7 @@ void Outbound::keep_time(Instant now) {
     judge_pace(now);
   }
   origin_.follow_gets(priority(), now);
-  if (now >= trim_at_) {
+  if (is_time_to_trim(trim_at_, now)) {
     trim_at_ = origin_.idle() || origin_.is_set_aside() ? kNever : trim_time(now);
     origin_.trim();
     submissions_.trim();

@@ -173,6 +173,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
 
   Next run(std::uint32_t events) override;
   Instant put_off_timer(Instant at) noexcept override;
+  bool trims_at(Instant at) noexcept override;
 
  private:
   /// Enough for several lanes, and little enough to be cut up in a few microseconds.

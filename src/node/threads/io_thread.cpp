@@ -429,7 +429,8 @@ void IoThread::wait_for_work() {
 // often, that is cheaper than setting the clock twice for each.
 void IoThread::sleep(Instant now) {
   const bool is_seldom = now - rested_at_ < 2 * kLongSleep;
-  if (is_seldom) put_off_needless_timers();
+  if (is_seldom) spare_wakeups(now);
+  if (!ready_.empty()) return;
   set_clock(is_seldom);
   // If it is sure to be back so soon, the watchdog's alarm can be stopped then.
   const bool is_a_nap = clock_set_for_ <= now + kLongestNap;
@@ -476,13 +477,20 @@ void IoThread::drop_timer(Task& task) {
   task.timer_ = kNever;
 }
 
-void IoThread::put_off_needless_timers() {
-  while (!timers_.empty()) {
+// The first timers are put off if they have nothing to do, or brought forward if that may be done
+// now.
+void IoThread::spare_wakeups(Instant now) {
+  while (!timers_.empty() && !timers_.begin()->away_) {
     Task& task = *timers_.begin();
-    const Instant at = task.away_ ? task.timer_ : task.put_off_timer(task.timer_);
-    if (at <= task.timer_) break;
-    drop_timer(task);
-    add_timer(task, at);
+    if (const Instant at = task.put_off_timer(task.timer_); at > task.timer_) {
+      drop_timer(task);
+      add_timer(task, at);
+    } else if (is_time_to_trim(task.timer_, now) && task.trims_at(task.timer_)) {
+      drop_timer(task);
+      make_ready(task);
+    } else {
+      break;
+    }
   }
 }
 

@@ -121,7 +121,7 @@ class IoThread {
   void poll(bool block);
   void add_timer(Task& task, Instant at);
   void drop_timer(Task& task);
-  void put_off_needless_timers();
+  void spare_wakeups(Instant now);
   void expire_timers(Instant now);
   void set_clock(bool exactly);
 

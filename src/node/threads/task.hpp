@@ -21,11 +21,15 @@ inline Instant clock_now() {
   return std::chrono::steady_clock::now();
 }
 
-/// When buffers that were last used `now` are to be given back. It is rounded, so that one
+/// By when buffers that were last used `now` are to be given back. It is rounded, so that one
 /// wakeup serves many.
 inline Instant trim_time(Instant now) {
-  using Quarters = std::chrono::duration<std::int64_t, std::ratio<1, 4>>;
-  return std::chrono::floor<Quarters>(now) + std::chrono::seconds(1);
+  using Eighths = std::chrono::duration<std::int64_t, std::ratio<1, 8>>;
+  return std::chrono::floor<Eighths>(now) + std::chrono::seconds(1);
+}
+/// That may be done a little sooner, by a thread that is awake anyway.
+inline bool is_time_to_trim(Instant by, Instant now) {
+  return now + std::chrono::milliseconds(125) >= by;
 }
 
 /// Ends a run that would have had to wait for a thread that stands still, as in a slow page fault.
@@ -79,6 +83,8 @@ class Task : public Queued {
   /// Its timer is set for `at`, and its thread is about to sleep. Gives a later time, if a run then
   /// would find nothing to do. It must be quick, and wait for no lock.
   [[nodiscard]] virtual Instant put_off_timer(Instant at) noexcept { return at; }
+  /// Likewise. True if that timer is its trim_time(), so that a run a little sooner will do.
+  [[nodiscard]] virtual bool trims_at(Instant /*at*/) noexcept { return false; }
 
   // From any thread, with any locks held. They do nothing before the task is adopted, or after it
   // has finished. Given `signals`, they leave it to those to wake a thread that sleeps.
