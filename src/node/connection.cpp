@@ -11,7 +11,9 @@
 
 namespace stile::node {
 
-Connection::Connection(Context& context) : context_(context) {}
+Connection::Connection(Context& context) : context_(context) {
+  lodge_while_quiet();
+}
 
 Connection::~Connection() = default;
 

@@ -50,7 +50,9 @@ std::size_t flood_level(std::size_t places) {
 }  // namespace
 
 Listener::Listener(Context& context, lanes::Socket socket, unsigned lane, std::size_t lane_count)
-    : context_(context), socket_(std::move(socket)), lane_(lane), lane_count_(lane_count) {}
+    : context_(context), socket_(std::move(socket)), lane_(lane), lane_count_(lane_count) {
+  lodge_while_quiet();
+}
 
 Listener::~Listener() {
   if (!handed_over_) socket_.stop_listening();

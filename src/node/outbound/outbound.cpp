@@ -111,7 +111,7 @@ Task::Next Outbound::run(std::uint32_t /*events*/) {
     if (attending_) return {.batch = batch, .line = Line::bulk, .at = timer_};
     // Small work keeps to one lane, and on that lane's thread it needs one wakeup and not two.
     if (!origin->has_channels())
-      last_woken_ = context_->scheduler.started_home(raw(origin->preferred_lane()));
+      last_woken_ = context_->scheduler.started_home(raw(origin->preferred_lane()), now);
     return {.batch = batch, .join = last_woken_, .at = timer_};
   }
 }

@@ -47,6 +47,11 @@ constexpr std::chrono::milliseconds kLongestInLine{100};
 constexpr std::chrono::milliseconds kMostLagPerTask{4};
 /// There a long wait is how bytes are shared out, and the overdue line would undo that.
 constexpr std::chrono::milliseconds kLongestInBulkLine{400};
+/// A node is not quiet if a thread has computed for half of that time, or so many connections wait
+/// for it. Its Load would also count the time for which it had no core, which more threads would
+/// not mend.
+constexpr std::chrono::milliseconds kBusyWithin{20};
+constexpr std::size_t kCrowd = 8;
 constexpr float kAnyLoad = std::numeric_limits<float>::infinity();
 
 /// What a run may ask of its thread. It is on that one's stack, where no stand-in changes it.
@@ -268,6 +273,8 @@ bool IoThread::run(Task& task) {
   if (figures->work_log.wants_reading(began)) figures->work_log.note(began, thread_cpu_time());
   if (began - surveyed_at_ >= kSurveyEvery) {
     surveyed_at_ = began;
+    if (ready_with_lanes_ >= kCrowd || worked_since(began - kBusyWithin) >= kBusyWithin / 2)
+      scheduler_.note_load(began);
     core_wait_.look(began, load_.at(began));
     figures->pinning.update(
         {in_bulk_, load_.at(began), scheduler_.wide_at_.load(), scheduler_.train_at_.load()},
@@ -295,7 +302,10 @@ void IoThread::requeue(Task& task, const Task::Next& next, Instant began) {
   // A large copy is bulk work, wherever it queued. But overdue tasks pay for all that they do, or
   // they could keep the thread.
   const bool overdue = task.line_ == Line::overdue;
-  if (next.bulk_bytes > 0) task.join(Line::bulk);
+  if (next.bulk_bytes > 0) {
+    task.join(Line::bulk);
+    scheduler_.note_bulk();
+  }
   ready_.charge(overdue ? Line::overdue : task.line_, worked_at_ - began);
   if (--task.runs_in_line_ == 0) task.join(Line::small);
   if (next.line) task.join(*next.line);
@@ -321,8 +331,13 @@ void IoThread::requeue(Task& task, const Task::Next& next, Instant began) {
   }
 }
 
-IoThread* IoThread::wanted_place(const Task& task, const Task::Next& next) {
-  if (next.move == Task::Move::home) return scheduler_.home(task.lane_);
+IoThread* IoThread::home_of(Task& task, Instant now) {
+  task.lodges_ = task.may_lodge_ && scheduler_.is_quiet(now);
+  return scheduler_.home(task.lane_, task.lodges_);
+}
+
+IoThread* IoThread::wanted_place(Task& task, const Task::Next& next) {
+  if (next.move == Task::Move::home) return home_of(task, worked_at_);
   if (next.move == Task::Move::out)
     return scheduler_.find_room(task.lane_, Line::bulk, kAnyLoad, worked_at_);
   if (next.move == Task::Move::gather) return scheduler_.gathering_place(task.lane_, worked_at_);
@@ -333,12 +348,12 @@ IoThread* IoThread::wanted_place(const Task& task, const Task::Next& next) {
 // caches. Where several keep each other waiting, whichever is next goes.
 IoThread* IoThread::roomier_place(Task& task, Instant now) {
   // Its home may not have been started when it was adopted.
-  if (!task.has_run_) {
+  if (!task.has_run_ || (task.lodges_ && !scheduler_.is_quiet(now))) {
     task.has_run_ = true;
-    return scheduler_.home(task.lane_);
+    return home_of(task, now);
   }
   Instant& crowded_out_at = crowded_out_at_[task.line_ == Line::bulk ? 1 : 0];
-  if (ready_with_lanes_ == 0 || now - crowded_out_at < kSurveyEvery) return nullptr;
+  if (task.lodges_ || ready_with_lanes_ == 0 || now - crowded_out_at < kSurveyEvery) return nullptr;
   const float load = load_.at(now);
   if (load <= 1) return nullptr;
   IoThread* const roomier = scheduler_.find_room(task.lane_, task.line_, load, now);

@@ -110,7 +110,8 @@ class IoThread {
   [[nodiscard]] Duration lag(Instant now) const;
   void requeue(Task& task, const Task::Next& next, Instant began);
   void finish(Task& task);
-  [[nodiscard]] IoThread* wanted_place(const Task& task, const Task::Next& next);
+  [[nodiscard]] IoThread* home_of(Task& task, Instant now);
+  [[nodiscard]] IoThread* wanted_place(Task& task, const Task::Next& next);
   [[nodiscard]] IoThread* roomier_place(Task& task, Instant now);
   /// False if `to` is nobody else.
   bool hand_over(Task& task, IoThread* to);

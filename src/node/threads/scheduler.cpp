@@ -22,6 +22,7 @@ constexpr float kIdleShare = 0.05F;
 /// Threads that wait for a core for this much of their time would only be joined there by more.
 constexpr float kStarvedShare = 0.25F;
 constexpr std::chrono::seconds kRetryStartAfter{1};
+constexpr Duration kQuietAfter = std::chrono::seconds(2);
 
 os::Cores cores_of(std::span<const Scheduler::Lane> lanes) {
   os::Cores cores;
@@ -35,6 +36,7 @@ os::Cores cores_of(std::span<const Scheduler::Lane> lanes) {
 
 Scheduler::Scheduler() {
   homes_.fill(&add_thread({}));
+  lodgings_ = homes_;
 }
 
 Status Scheduler::start(std::span<const Lane> lanes, unsigned most_threads, Duration busy_poll) {
@@ -71,6 +73,7 @@ void Scheduler::assign_homes(std::span<const Lane> lanes) {
   };
   for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
     if (emptiest_for(lane) == nullptr) add_thread(lanes[lane].cores);
+    lodgings_[lane] = emptiest_for(lane);  // As yet the only one.
   }
   for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
     IoThread* const emptiest = emptiest_for(lane);
@@ -110,11 +113,16 @@ void Scheduler::stop() {
 
 void Scheduler::adopt(const std::shared_ptr<Task>& task, Line line, Signals* signals) {
   Task& adopted = *task;
+  if (line == Line::bulk) note_bulk();
   IoThread* thread = threads_.front().get();
   {
     const std::lock_guard lock(mutex_);
     if (stopping_) return;
-    if (adopted.has_lane() && homes_[adopted.lane_]->has_started()) thread = homes_[adopted.lane_];
+    if (adopted.has_lane()) {
+      const bool lodges = adopted.may_lodge_ && is_quiet(clock_now());
+      IoThread* const home = (lodges ? lodgings_ : homes_)[adopted.lane_];
+      if (home->has_started()) thread = home;
+    }
     adopted.join(line, kRunsInAHandshake);
     adopted.thread_ = thread;
     adopted.mail_ |= Task::kRun;
@@ -137,8 +145,13 @@ void Scheduler::wake_all() {
   for (Task& task : tasks_) task.wake(&signals);
 }
 
-IoThread* Scheduler::home(unsigned lane) {
-  IoThread* const thread = homes_[lane];
+// Seldom written, since every thread reads it.
+void Scheduler::note_load(Instant now) {
+  if (loaded_until_.load() < now + kQuietAfter / 2) loaded_until_ = now + kQuietAfter;
+}
+
+IoThread* Scheduler::home(unsigned lane, bool to_lodge) {
+  IoThread* const thread = (to_lodge ? lodgings_ : homes_)[lane];
   if (thread->has_started()) return thread;
   const std::lock_guard lock(mutex_);
   return is_running(*thread) ? thread : nullptr;

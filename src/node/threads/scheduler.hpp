@@ -4,6 +4,9 @@
 // are lanes, and light traffic stays on few. A thread that has more than it can do passes
 // connections to others, which start when they are first needed.
 //
+// A node is *quiet* if it has never made a large copy, and no thread has lately had much to do. Its
+// connections then *lodge* with the first thread that has their cores (journal/a-quiet-rank.md).
+//
 // The lock is taken when a task begins, ends or moves, and never to run or to wake one.
 #pragma once
 
@@ -57,9 +60,10 @@ class Scheduler {
   [[nodiscard]] unsigned started_threads() const;
   /// How long small work is waiting for the thread that is furthest behind.
   [[nodiscard]] Duration lag(Instant now) const;
-  /// The lane's first thread, or null if nothing has needed it yet.
-  [[nodiscard]] IoThread* started_home(unsigned lane) const {
-    return homes_[lane]->has_started() ? homes_[lane] : nullptr;
+  /// Where a new connection on that lane would go, or null if that thread has not started.
+  [[nodiscard]] IoThread* started_home(unsigned lane, Instant now) const {
+    IoThread* const home = is_quiet(now) ? lodgings_[lane] : homes_[lane];
+    return home->has_started() ? home : nullptr;
   }
 
  private:
@@ -69,7 +73,16 @@ class Scheduler {
   // For the I/O threads. Only they start others, which so inherit the node's namespaces, priority
   // and cores, and not those of whoever happened to call.
   /// Null if it cannot be started.
-  [[nodiscard]] IoThread* home(unsigned lane);
+  [[nodiscard]] IoThread* home(unsigned lane, bool to_lodge);
+  [[nodiscard]] bool is_quiet(Instant now) const {
+    return !has_had_bulk_.load(std::memory_order_relaxed) &&
+           now >= loaded_until_.load(std::memory_order_relaxed);
+  }
+  void note_load(Instant now);
+  /// For good, since a block after a pause must find its connections on their own threads.
+  void note_bulk() {
+    if (!has_had_bulk_.load(std::memory_order_relaxed)) has_had_bulk_ = true;
+  }
   /// The first thread that has the lane's cores, or null if it is busy.
   [[nodiscard]] IoThread* gathering_place(unsigned lane, Instant now) const;
   /// A thread for the lane that would have less than `load` with one more task, or null.
@@ -97,6 +110,7 @@ class Scheduler {
   std::unique_ptr<SpareCores> spare_cores_;
   /// By our lane's number. The last is for connections that cross none.
   std::array<IoThread*, kMaxLanes + 1> homes_{};
+  std::array<IoThread*, kMaxLanes + 1> lodgings_{};
 
   // Those below `count_` never change, so any thread may look at them. A task only ever belongs
   // to one that has started, or to the first.
@@ -104,6 +118,8 @@ class Scheduler {
   std::atomic<unsigned> count_{0};
   std::atomic<Instant> wide_at_{};   // About when an extra stream last made a large copy.
   std::atomic<Instant> train_at_{};  // About when a connection last had blocks queued.
+  std::atomic<Instant> loaded_until_{};
+  std::atomic<bool> has_had_bulk_{false};
   std::atomic<bool> running_{false};
   std::atomic<bool> stopping_{false};  // Set under the lock. No task or thread comes after.
   std::atomic<std::uint64_t> allocation_failures_{0};

@@ -108,6 +108,9 @@ class Task : public Queued {
   /// Its bytes cross this lane of ours. It moves to that lane's cores, and from then on to
   /// wherever among them there is room.
   void set_lane(unsigned lane) { lane_ = static_cast<std::uint8_t>(lane); }
+  /// From its constructor. While the node has little to do, its home is the first thread that has
+  /// its lane's cores.
+  void lodge_while_quiet() { may_lodge_ = true; }
   /// Runs the task when one of `events` next holds for `fd`. A task has one descriptor at most.
   [[nodiscard]] bool watch(int fd, std::uint32_t events);
   /// Before the descriptor is closed.
@@ -148,6 +151,8 @@ class Task : public Queued {
   bool finished_ : 1 = false;
   bool has_run_ : 1 = false;
   bool in_handshake_ : 1 = false;
+  bool may_lodge_ : 1 = false;
+  bool lodges_ : 1 = false;  // It is to go home once the node is no longer quiet.
   // It is in a run on a thread that has been relieved. Until it is back, that thread has its lane,
   // its watch and `queued_at_`, and it is not run again.
   bool away_ : 1 = false;
