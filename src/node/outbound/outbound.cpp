@@ -47,7 +47,9 @@ std::shared_ptr<Outbound> Outbound::open(std::shared_ptr<Context> context, PeerL
   std::shared_ptr<Outbound> outbound = std::make_unique<Outbound>(
       std::move(context), std::move(peer), fallbacks, std::move(completions));
   if (valid) {
-    outbound->context_->scheduler.adopt(outbound);
+    Scheduler& scheduler = outbound->context_->scheduler;
+    scheduler.adopt_idle(
+        outbound, scheduler.started_home(raw(outbound->origin_.preferred_lane()), clock_now()));
     // Last: if memory runs out, the node must not be left to close a task that it never adopted.
     try {
       outbound->context_->roster.add(outbound);

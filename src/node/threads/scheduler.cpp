@@ -123,13 +123,24 @@ void Scheduler::adopt(const std::shared_ptr<Task>& task, Line line, Signals* sig
       IoThread* const home = (lodges ? lodgings_ : homes_)[adopted.lane_];
       if (home->has_started()) thread = home;
     }
-    adopted.join(line, kRunsInAHandshake);
-    adopted.thread_ = thread;
+    enlist(task, line, *thread);
     adopted.mail_ |= Task::kRun;
-    adopted.self_ = task;
-    tasks_.push_back(adopted);
   }
   thread->deliver(adopted, signals);
+}
+
+void Scheduler::adopt_idle(const std::shared_ptr<Task>& task, IoThread* thread) {
+  const std::lock_guard lock(mutex_);
+  if (stopping_) return;
+  enlist(task, Line::small, thread != nullptr ? *thread : *threads_.front());
+  if (task->mail_.exchange(0) != Task::kPosted || task->wanted_at_.load() != kNever) task->wake();
+}
+
+void Scheduler::enlist(const std::shared_ptr<Task>& task, Line line, IoThread& thread) {
+  task->join(line, kRunsInAHandshake);
+  task->thread_ = &thread;
+  task->self_ = task;
+  tasks_.push_back(*task);
 }
 
 void Scheduler::forget(Task& task) {

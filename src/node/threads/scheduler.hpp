@@ -47,10 +47,12 @@ class Scheduler {
   /// Waits for the threads, then destroys the tasks.
   void stop();
 
-  // From any thread, with any locks held. Neither takes memory.
+  // From any thread, with any locks held. None takes memory.
   /// Owns the task until it has finished. Its first runs are in `line`.
   void adopt(const std::shared_ptr<Task>& task, Line line = Line::small,
              Signals* signals = nullptr);
+  /// The same for one that has nothing to do until it is woken. It waits on `thread`, or the first.
+  void adopt_idle(const std::shared_ptr<Task>& task, IoThread* thread);
   void wake_all();
 
   /// For a caller's thread that has done a task's work, and caught what its run would have thrown.
@@ -95,6 +97,7 @@ class Scheduler {
 
   // With the lock held.
   void assign_homes(std::span<const Lane> lanes);
+  void enlist(const std::shared_ptr<Task>& task, Line line, IoThread& thread);
   IoThread& add_thread(const os::Cores& cores);
   [[nodiscard]] IoThread* recruit(const os::Cores& cores) noexcept;
   [[nodiscard]] bool is_running(IoThread& thread) noexcept;
