@@ -484,7 +484,9 @@ void IoThread::add_timer(Task& task, Instant at) {
   if (at >= task.timer_) return;
   drop_timer(task);
   task.timer_ = at;
-  timers_.insert(task);
+  // Most go at one end, and the way there leads through tasks that have long left the caches.
+  const bool is_first = !timers_.empty() && at < timers_.begin()->timer_;
+  timers_.insert(is_first ? timers_.begin() : timers_.end(), task);
 }
 
 void IoThread::drop_timer(Task& task) {
