@@ -67,6 +67,20 @@ TEST_F(NodeThreads, StartAsTheLanesAreUsedAndNeverPassTheLimit) {
   }
 }
 
+// Each endpoint draws its lane. A slow machine may make one node busy, so another is tried.
+TEST_F(NodeThreads, OneServesSmallWorkOnEveryLane) {
+  await("a node needs no second thread", [&] {
+    restart_origin(on_cores({}, 4));
+    for (int count = 0; count < 16; ++count) {
+      std::this_thread::sleep_for(20ms);
+      endpoint = origin.connect(target.address());
+      hand_off(block(4 * kKiB, 1), kSlot);
+      EXPECT_EQ(flush(), Errc::ok);
+    }
+    return started() == 1;
+  });
+}
+
 TEST_F(NodeThreads, KeepToTheCoresOfTheirLanes) {
   const auto cores = allowed_cores();
   if (cores.size() < 2) GTEST_SKIP() << "it takes two cores";
