@@ -163,9 +163,10 @@ void OutboundConnection::knock_at_fallbacks() {
       const ports::Partner partner = origin.partner(lane);
       if (!fallbacks[at] || to.is_loopback() || !partner) continue;
       const bool has_port = *partner < own->ports.size();
-      doors.emplace_back(has_port ? ports::depart(own->ports[*partner], own->ports, own->host, to)
-                                  : ports::Departure(),
-                         to);
+      auto departure = has_port ? ports::depart(own->ports[*partner], own->ports, own->host, to)
+                                : ports::Departure();
+      // Where both lanes are on one pair of cards, this connection has just done it.
+      if (route_of(departure, to) != channel_.route) doors.emplace_back(std::move(departure), to);
     }
   }
   for (const auto& [departure, to] : doors)
