@@ -69,6 +69,8 @@ class Link {
   }
   /// Reads are sure to get so many more bytes, and the link need not be readable for fewer.
   void await(std::size_t bytes);
+  /// A read would find bytes, though the socket may have none.
+  [[nodiscard]] bool keeps_unread_bytes() const { return reader_.has_unread_bytes(); }
   /// It has part of a chunk to read, or its socket has bytes to deliver.
   [[nodiscard]] bool is_in_mid_stream() const {
     return reader_.kept_bytes() > 0 || stream_.socket().has_undelivered_bytes();

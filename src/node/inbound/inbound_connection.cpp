@@ -116,8 +116,7 @@ Connection::Turn InboundConnection::take_turn(std::uint32_t events) {
   Step got = Step::nothing;
   const Instant until = began + kLongTurn;
   for (int round = 0; round < kRoundsPerTurn; ++round) {
-    woken_ = false;
-    got = read(turn);
+    got = read_what_is_in_hand(turn);
     if (mover_ && !pull(turn)) return {.over = true};
     // After a pause the first bytes earn a heartbeat. If the rest is here too, one packet will do.
     if (round == 0 && got == Step::all && turn.bulk_bytes == 0 &&
@@ -282,6 +281,19 @@ void InboundConnection::refuse(std::string_view reason) {
   context_.news.tell({.event = LaneEvent::refused, .lane = lane_, .inbound = true, .peer = remote_},
                      reason);
   context_.roster.count(&Counters::connections_refused);
+}
+
+// Each fenced put takes a read of its own, though one packet has brought a whole train of short
+// ones. Those reads make no system call, and one acknowledgement will do for them all.
+InboundConnection::Step InboundConnection::read_what_is_in_hand(Turn& turn) {
+  for (;;) {
+    woken_ = false;
+    const Step got = read(turn);
+    if (got != Step::all || !link_->keeps_unread_bytes() || turn.bulk_bytes > 0 ||
+        turn.bytes >= lanes::kMaxChunkBytes || mover_)
+      return got;
+    turn.moved_bytes = true;
+  }
 }
 
 InboundConnection::Step InboundConnection::read(Turn& turn) {

@@ -62,6 +62,7 @@ class InboundConnection final : public Connection {
   [[nodiscard]] bool must_bring_news();
   [[nodiscard]] bool has_lost_origin(Instant now);
   void refuse(std::string_view reason);
+  [[nodiscard]] Step read_what_is_in_hand(Turn& turn);
   [[nodiscard]] Step read(Turn& turn);
   [[nodiscard]] bool read_ahead(Turn& turn);
   void read_until_woken(Turn& turn);
