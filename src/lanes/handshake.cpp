@@ -124,7 +124,7 @@ Handshake::Handshake(Role role, const Credentials& credentials, const Setting& s
       local_(setting.local),
       lane_(setting.lane),
       host_(setting.host) {
-  Opening& ours = role == Role::dialler ? reply_.opening : challenge_;
+  Opening& ours = role == Role::dialler ? reply_.opening : challenge_.opening;
   ours.versions = credentials.versions;
   randombytes_buf(ours.nonce.data(), ours.nonce.size());
   if (role == Role::dialler) {
@@ -148,7 +148,7 @@ Handshake::Handshake(Role role, const Credentials& credentials, const Setting& s
                        .sought = pack(setting.sought.address),
                        .claim = setting.sought.claim,
                        .incarnation = setting.sought.address.incarnation};
-    input_ = room_for(challenge_);
+    input_ = room_for(challenge_.opening);
   } else {
     input_ = room_for(reply_.opening);
   }
@@ -209,7 +209,7 @@ Status Handshake::received(std::size_t count) {
 }
 
 Status Handshake::handle_opening() {
-  const Opening& theirs = role_ == Role::dialler ? challenge_ : reply_.opening;
+  const Opening& theirs = role_ == Role::dialler ? challenge_.opening : reply_.opening;
   const Versions ours = credentials_.versions;
   // The magic starts out right and is overwritten by what arrives, so nobody waits for
   // the rest of an opening that is none.
@@ -228,9 +228,9 @@ Status Handshake::handle_opening() {
 
   if (role_ == Role::acceptor) {
     find_diallers_key();
-    output_ = bytes_of(share_);
+    extend_challenge(bytes_of(challenge_.share));
   }
-  input_ = room_for(role_ == Role::dialler ? share_ : reply_.share);
+  input_ = room_for(role_ == Role::dialler ? challenge_.share : reply_.share);
   step_ = Step::share;
   return {};
 }
@@ -241,7 +241,7 @@ Status Handshake::handle_share() {
   if (!terms) {
     if (role_ == Role::dialler) {
       output_ = bytes_of(reply_.share);  // So that both can say why.
-      if (is_outdated(share_.offer)) note_outdated();
+      if (is_outdated(challenge_.share.offer)) note_outdated();
     }
     return tl::unexpected(terms.error());
   }
@@ -257,6 +257,11 @@ Status Handshake::handle_share() {
   return {};
 }
 
+// Its messages lie one behind the other, and some of the earlier may be unwritten.
+void Handshake::extend_challenge(Bytes message) {
+  output_ = {message.data() - output_.size(), output_.size() + message.size()};
+}
+
 // No verdict will come. But whoever acts on a peer's death must tell a peer that is only outdated
 // from an outdated node that has a dead one's port.
 void Handshake::note_outdated() {
@@ -266,7 +271,7 @@ void Handshake::note_outdated() {
 
 bool Handshake::seeks_another_process() const {
   const std::uint64_t sought = reply_.response.incarnation;
-  return sought != 0 && sought != fingerprint(share_.key);
+  return sought != 0 && sought != fingerprint(challenge_.share.key);
 }
 
 void Handshake::respond() {
@@ -381,9 +386,9 @@ Answerer Handshake::answerer() const {
 bool Handshake::agree_on_secret() {
   const auto agreed = credentials_.pair->agree(their_share().key);
   if (!agreed) return false;
-  secret_ =
-      hmac(key_.key.bytes, {bytes_of(kSecretLabel), bytes_of(challenge_), bytes_of(reply_.opening),
-                            bytes_of(share_), bytes_of(reply_.share), bytes_of(*agreed)});
+  secret_ = hmac(key_.key.bytes,
+                 {bytes_of(kSecretLabel), bytes_of(challenge_.opening), bytes_of(reply_.opening),
+                  bytes_of(challenge_.share), bytes_of(reply_.share), bytes_of(*agreed)});
   return true;
 }
 
@@ -413,8 +418,9 @@ Handshake::Voucher Handshake::voucher(const ClusterKey& key) const {
 
 // Both openings are under it, so whoever narrows a range to force a downgrade is found out.
 Handshake::Mac Handshake::response_mac() const {
-  return hmac(secret_, {bytes_of(kDiallerLabel), bytes_of(challenge_), bytes_of(reply_.opening),
-                        bytes_of(reply_.response).first(offsetof(Response, mac))});
+  return hmac(secret_,
+              {bytes_of(kDiallerLabel), bytes_of(challenge_.opening), bytes_of(reply_.opening),
+               bytes_of(reply_.response).first(offsetof(Response, mac))});
 }
 
 // The response's MAC stands for everything before it.

@@ -133,6 +133,11 @@ class Handshake {
     Mac mac{};
     std::uint64_t checksum = 0;
   };
+  /// All that an acceptor says before the response.
+  struct Challenge {
+    Opening opening;
+    Share share;
+  };
   /// All that a dialler says.
   struct Reply {
     Opening opening;
@@ -141,7 +146,8 @@ class Handshake {
   };
   static_assert(sizeof(Opening) == 40 && sizeof(Share) == 64 && sizeof(Response) == 744 &&
                 sizeof(Verdict) == 408);
-  static_assert(std::has_unique_object_representations_v<Reply> &&
+  static_assert(std::has_unique_object_representations_v<Challenge> &&
+                std::has_unique_object_representations_v<Reply> &&
                 std::has_unique_object_representations_v<Verdict>);
 
   struct RecordKeys {
@@ -168,7 +174,11 @@ class Handshake {
   /// Of output(): as a rule, more can be written without waiting for the other end.
   [[nodiscard]] bool is_followed_at_once() const {
     if (role_ == Role::dialler) return step_ == Step::verdict && !awaits_verdict_;
-    return step_ == Step::opening || (step_ == Step::done && !needs_link());
+    return step_ == Step::done && !needs_link();
+  }
+  /// What has arrived may be received before output() is written, and then adds to that.
+  [[nodiscard]] bool may_listen_first() const {
+    return role_ == Role::acceptor && (step_ == Step::opening || step_ == Step::share);
   }
   void wrote(std::size_t count) { output_ = output_.subspan(count); }
 
@@ -228,6 +238,7 @@ class Handshake {
 
   [[nodiscard]] Status handle_opening();
   [[nodiscard]] Status handle_share();
+  void extend_challenge(Bytes message);
   void note_outdated();
   [[nodiscard]] bool seeks_another_process() const;
   void respond();
@@ -236,13 +247,15 @@ class Handshake {
     return offered_ != LinkKind::tcp && terms_.link_kind == offered_;
   }
   void note_link(const LinkParameters& parameters);
-  [[nodiscard]] Share& our_share() { return role_ == Role::dialler ? reply_.share : share_; }
+  [[nodiscard]] Share& our_share() {
+    return role_ == Role::dialler ? reply_.share : challenge_.share;
+  }
   [[nodiscard]] Status handle_response();
   [[nodiscard]] Verdict judge(const Response& response) const;
   [[nodiscard]] Status handle_verdict();
   [[nodiscard]] tl::unexpected<Error> fail_as_damaged();
   [[nodiscard]] const Share& their_share() const {
-    return role_ == Role::dialler ? share_ : reply_.share;
+    return role_ == Role::dialler ? challenge_.share : reply_.share;
   }
   [[nodiscard]] bool agree_on_secret();
   void derive_record_keys();
@@ -264,8 +277,7 @@ class Handshake {
   const SocketAddress local_;
   const unsigned lane_;
   const std::shared_ptr<const ports::Host> host_;
-  Opening challenge_;  // The acceptor's,
-  Share share_;        // and its share.
+  Challenge challenge_;
   Reply reply_;
   std::unique_ptr<Verdict> verdict_;  // Made late: thousands of strangers may be kept waiting.
   Terms terms_;

@@ -49,16 +49,23 @@ void Link::check_user(const LocalUsers& users) {
 }
 
 void Link::shake_hands() {
+  while (!failure_ && handshake_->may_listen_first() && read_handshake()) continue;
   while (!failure_) {
+    const bool speaks = !handshake_->output().empty();
     write_handshake();
     set_up_carrier();
-    const MutableBytes into = handshake_->input();
-    // A message is answered only once our own last one is out.
-    if (into.empty() || !handshake_->output().empty()) return;
-    const std::size_t count = checked(stream_.read({&into, 1}));
-    if (count == 0) return;
-    note_progress(handshake_->received(count));
+    // No answer can be here yet, so the link's user is left to wait for one.
+    if (speaks || !handshake_->output().empty() || handshake_->may_listen_first() ||
+        !read_handshake())
+      return;
   }
+}
+
+bool Link::read_handshake() {
+  const MutableBytes into = handshake_->input();
+  const std::size_t count = into.empty() ? 0 : checked(stream_.read({&into, 1}));
+  if (count > 0) note_progress(handshake_->received(count));
+  return count > 0;
 }
 
 void Link::note_progress(const Status& status) {

@@ -133,6 +133,7 @@ class Link {
 
   std::size_t checked(IoResult transfer);
   void shake_hands();
+  [[nodiscard]] bool read_handshake();
   void note_progress(const Status& status);
   void set_up_carrier();
   void write_handshake();
