@@ -23,8 +23,9 @@ OriginNode::Answerer Cluster::accept(Socket& socket, OriginNode& origin) {
     TargetNode& target = diverted ? *liar_.node : *holder_;
     if (diverted) origin.ledger.excuse_restart();
     origin.ledger.note_process(target.memory.owner);
-    return {&target.accept(socket, origin.index, origin.ledger),
-            protocol::Incarnation{target.memory.owner}};
+    const protocol::wire::Preview preview = target.preview();
+    return {&target.accept(socket, origin.index, origin.ledger, preview.session),
+            protocol::Incarnation{target.memory.owner}, preview};
   }
   socket.close();
   return {};

@@ -129,7 +129,8 @@ bool TargetNode::Inbound::receive_hello() {
     hello.session = protocol::SessionId::unknown;
   }
   if (!node_.collect_debt(origin_, hello.cutoff)) return false;
-  target_ = &node_.session(origin_);
+  const bool means_us = hello.incarnation == node_.incarnation_;
+  target_ = &node_.session(origin_, means_us ? hello.session : protocol::SessionId::unknown);
   attempt([&] { channel_ = &target().handle_hello(hello); });
   if (ran_out_) {
     pass_on_wakeups();
@@ -140,6 +141,8 @@ bool TargetNode::Inbound::receive_hello() {
   channel_->member.machine = static_cast<std::uint16_t>(origin_ % world_.scenario.hosts);
   if (channel_->state == protocol::TargetChannel::State::refused) socket.refuse();
   trace("says hello in era {}", raw(hello.era));
+  if (hello.session == reserved_ && node_.ids_.is_recalled(node_.group_of(origin_), reserved_))
+    is_recalled = true;
   pass_on_wakeups();
   return true;
 }

@@ -13,12 +13,14 @@ namespace stile::sim {
 
 class TargetNode::Inbound final : public Task, Witness {
  public:
-  Inbound(TargetNode& node, Socket& its_socket, std::size_t origin, Ledger& ledger)
+  Inbound(TargetNode& node, Socket& its_socket, std::size_t origin, Ledger& ledger,
+          protocol::SessionId reserved)
       : Task(node.world_, node.process),
         socket(its_socket),
         node_(node),
         origin_(origin),
-        ledger_(ledger) {}
+        ledger_(ledger),
+        reserved_(reserved) {}
 
   /// The protocol has something for it to do.
   void call();
@@ -29,7 +31,7 @@ class TargetNode::Inbound final : public Task, Witness {
 
   Socket& socket;
   bool trim_wanted = false;
-  bool is_recalled = false;  ///< A revocation wants its mover closed.
+  bool is_recalled = false;  ///< A revocation wants its mover closed, or a debt its work shut out.
 
  private:
   static constexpr Duration kHelloTimeout = 3s;
@@ -77,6 +79,7 @@ class TargetNode::Inbound final : public Task, Witness {
   TargetNode& node_;
   const std::size_t origin_;
   Ledger& ledger_;
+  const protocol::SessionId reserved_;
   std::array<std::byte, protocol::wire::kHelloFrameBytes> hello_{};
   std::size_t hello_bytes_ = 0;
   protocol::Target* target_ = nullptr;

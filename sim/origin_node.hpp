@@ -23,6 +23,7 @@ class OriginNode {
   struct Answerer {
     const Task* task = nullptr;  ///< That serves the connection, if any.
     protocol::Incarnation process{};
+    protocol::wire::Preview preview{};
   };
   /// Hands a connection's far end to the target.
   using Accept = std::function<Answerer(Socket&, OriginNode&)>;

@@ -1,6 +1,7 @@
 #include "sim/outbound.hpp"
 
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "sim/markers.hpp"
@@ -68,8 +69,12 @@ Routine OriginNode::Outbound::run() {
       std::span<const Bytes> slices;
       prepare_to_write();
       const Instant called_at = std::min(std::exchange(called_at_, kNever), node_.clock_.now());
-      const bool composed =
-          node_.attempt([&] { slices = origin_.begin_write(channel_, node_.clock_.now()); });
+      const bool composed = node_.attempt([&] {
+        if (has_preview())
+          std::ignore = origin_.greet_with_work(channel_, far_end_.process, far_end_.preview,
+                                                node_.clock_.now());
+        slices = origin_.begin_write(channel_, node_.clock_.now());
+      });
       must_read = !channel_.is_up() || channel_.is_suspect();
       node_.follow_up();
       if (!composed) break;
@@ -171,6 +176,12 @@ void OriginNode::Outbound::prepare_to_write() {
   channel_.priority = node_.priority();
   if (channel_.state != protocol::OriginChannel::State::dialling) return;
   node_.deadline_checker_.greeted();
+}
+
+// The other targets are of a release that proves nothing before the hello.
+bool OriginNode::Outbound::has_preview() const {
+  return channel_.state == protocol::OriginChannel::State::dialling &&
+         channel_.proved != protocol::Incarnation::unknown;
 }
 
 bool OriginNode::Outbound::link_runs_out() {

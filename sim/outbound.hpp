@@ -40,6 +40,7 @@ class OriginNode::Outbound final : public Task {
   void end_pulls();
   protocol::Pull* next_pull();
   void prepare_to_write();
+  [[nodiscard]] bool has_preview() const;
   bool link_runs_out();
   bool copy_out(SystemCall<Bytes>& write);
   void end_write(std::size_t count, Instant returned_at);

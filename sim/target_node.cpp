@@ -62,21 +62,27 @@ TargetNode::~TargetNode() {
   sessions_.clear();
 }
 
-Task& TargetNode::accept(Socket& socket, std::size_t origin, Ledger& ledger) {
+Task& TargetNode::accept(Socket& socket, std::size_t origin, Ledger& ledger,
+                         protocol::SessionId reserved) {
   handlers_.try_emplace(origin, world_, memory, ledger);
   ledgers_[origin] = &ledger;
-  Task& task = *connections_.emplace_back(std::make_unique<Inbound>(*this, socket, origin, ledger));
+  Task& task = *connections_.emplace_back(
+      std::make_unique<Inbound>(*this, socket, origin, ledger, reserved));
   task.wake();
   return task;
 }
 
-protocol::Target& TargetNode::session(std::size_t origin) {
+protocol::SessionIds::Group TargetNode::group_of(std::size_t origin) const {
+  return static_cast<protocol::SessionIds::Group>(origin % world_.scenario.hosts);
+}
+
+protocol::Target& TargetNode::session(std::size_t origin, protocol::SessionId named) {
   std::unique_ptr<protocol::Target>& session = sessions_[origin];
   if (!session) {
-    last_session_ = protocol::successor(last_session_);
+    const protocol::SessionId id = session_ids_[origin] = ids_.choose(named);
     session = std::make_unique<protocol::Target>(
-        protocol::Target::Host{incarnation_, memory, *this, *this, handlers_.at(origin), *this},
-        last_session_, world_.scenario.tuning);
+        protocol::Target::Host{incarnation_, memory, *this, *this, handlers_.at(origin), *this}, id,
+        world_.scenario.tuning);
   }
   return *session;
 }
@@ -84,6 +90,7 @@ protocol::Target& TargetNode::session(std::size_t origin) {
 bool TargetNode::collect_debt(std::size_t origin, std::uint32_t cutoff) {
   const std::size_t hosts = world_.scenario.hosts;
   bool paid = true;
+  if (cutoff > 0) ids_.recall_reservations(group_of(origin));
   for (std::size_t sibling = origin % hosts; cutoff > 0 && paid && sibling < sessions_.size();
        sibling += hosts) {
     paid = !sessions_[sibling] || sessions_[sibling]->shut_out(cutoff);
@@ -123,6 +130,7 @@ void TargetNode::cut_off(Instant until) {
 bool TargetNode::forget(std::size_t origin) {
   if (!sessions_[origin] || sessions_[origin]->has_channels() || sessions_[origin]->has_landings())
     return false;
+  ids_.forget(session_ids_.at(origin));
   sessions_[origin].reset();
   return true;
 }

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "protocol/credits/scheduler.hpp"
+#include "protocol/session_ids.hpp"
 #include "protocol/target.hpp"
 #include "sim/device.hpp"
 #include "sim/handlers.hpp"
@@ -26,7 +27,9 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets, Device::Own
   virtual ~TargetNode();
 
   /// The task that serves the connection.
-  Task& accept(Socket& socket, std::size_t origin, Ledger& ledger);
+  Task& accept(Socket& socket, std::size_t origin, Ledger& ledger, protocol::SessionId reserved);
+  /// For the handshake of the next connection.
+  [[nodiscard]] protocol::wire::Preview preview() { return {ids_.reserve(), boot_time()}; }
 
   /// As Memory::rekey(), and recalls what movers have of the old key.
   void rekey(RegionKey key);
@@ -69,7 +72,9 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets, Device::Own
   void buffer_freed() override;
   /// False until the origin's hello may be taken.
   [[nodiscard]] bool collect_debt(std::size_t origin, std::uint32_t cutoff);
-  protocol::Target& session(std::size_t origin);
+  protocol::Target& session(std::size_t origin, protocol::SessionId named);
+  /// That of its host, since a debt is a whole node's.
+  [[nodiscard]] protocol::SessionIds::Group group_of(std::size_t origin) const;
   /// What the driver owes a session after every call.
   void follow_up(std::size_t origin);
   [[nodiscard]] bool has_channels() const;
@@ -83,8 +88,9 @@ class TargetNode final : protocol::StagingBudget, protocol::Sockets, Device::Own
   protocol::CreditScheduler credits_{world_.scenario.credits.value_or(protocol::CreditTuning())};
   std::size_t borrowed_bytes_ = 0;
   unsigned calls_under_way_ = 0;
-  protocol::SessionId last_session_{};
-  std::map<std::size_t, Handlers> handlers_;  // By origin.
+  protocol::SessionIds ids_;
+  std::map<std::size_t, protocol::SessionId> session_ids_;  // By origin.
+  std::map<std::size_t, Handlers> handlers_;                // By origin.
   std::map<std::size_t, Ledger*> ledgers_;
   std::vector<std::unique_ptr<protocol::Target>> sessions_;
   std::vector<std::unique_ptr<Inbound>> connections_;

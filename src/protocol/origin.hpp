@@ -156,6 +156,11 @@ class Origin : public OriginState {
   void heed_record(LaneId lane, const LaneRecord& record, Instant now);
   [[nodiscard]] std::optional<std::pair<LaneId, LaneFinding>> poll_finding();
 
+  /// Just before the channel's first begin_write(), if its handshake has proved who answers. True
+  /// if work goes with the hello. The endpoint is then bound to that process, as by a welcome.
+  [[nodiscard]] bool greet_with_work(OriginChannel& channel, Incarnation process,
+                                     const wire::Preview& preview, Instant now);
+
   /// What to write next, or nothing. If something, end_write() must follow, with
   /// how much the socket took. Having been given less than all, the driver asks
   /// again when there is room; having been given all, at once if has_more_to_write().
@@ -269,6 +274,7 @@ class Origin : public OriginState {
   [[nodiscard]] bool carries_all_earlier_work(const OriginChannel& channel) const;
   void begin_stripe(Range run, Instant now);
   void compose_bundle(OriginChannel& channel, Instant now);
+  void append_bundle(OriginChannel& channel, Range run, std::size_t most_bytes, Instant now);
   void append_operation(OriginChannel& channel, Sequence sequence, bool opens_bundle);
   void launch(OriginChannel& channel, const Flight& flight, std::size_t payload_bytes);
 
@@ -302,12 +308,14 @@ class Origin : public OriginState {
   // origin_write.cpp: what a connection writes next.
   void compose(OriginChannel& channel, Instant now);
   void compose_hello(OriginChannel& channel, Instant now);
+  [[nodiscard]] bool may_greet_with_work(const OriginChannel& channel, Incarnation process) const;
 
   // origin_receive.cpp: what the target says. False means a malformed frame.
   [[nodiscard]] bool is_in_mid_flight(const OriginChannel& channel, Range gets) const;
   void take_frames(OriginChannel& channel, Instant now);
   [[nodiscard]] bool handle_frame(OriginChannel& channel, const wire::Frame& frame, Instant now);
   [[nodiscard]] bool handle_welcome(OriginChannel& channel, const wire::Frame& frame, Instant now);
+  void drop_overtaken_greetings();
   [[nodiscard]] bool handle_ack(OriginChannel& channel, const wire::Frame& frame, Instant now);
   [[nodiscard]] bool handle_results(Bytes body);
   [[nodiscard]] bool handle_reply(OriginChannel& channel, Bytes body);

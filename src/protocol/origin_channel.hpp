@@ -68,6 +68,7 @@ struct OriginChannel {
   // Work.
   bool invited = false;  ///< It may take from the queue until it finds nothing there.
   bool wakeup_queued = false;
+  std::uint8_t unwritten_hello_bytes = 0;
   ReplyMeter replies;
   Flights flights;
   StreamProgress progress;

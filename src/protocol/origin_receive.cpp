@@ -210,6 +210,7 @@ bool Origin::handle_welcome(OriginChannel& channel, const wire::Frame& frame, In
   }
   channel.arrivals = SilenceClock::Arrivals(now);
   dialer_.handle_welcome(channel, *welcome, now);
+  if (channel.is_up()) drop_overtaken_greetings();
   if (channel.is_up()) probation().handle_answer(channel, now);
   // The deadline may be near, and a probe ahead of the work is answered sooner than the work.
   if ((channel.dial.is_relief() || now - clock_.since() >= kLapse) && queue_.waiting() &&
@@ -218,6 +219,15 @@ bool Origin::handle_welcome(OriginChannel& channel, const wire::Frame& frame, In
   // A target that is still working through our bytes is alive. A reset's completion is progress.
   if ((channel.is_closed() && busy) || completes_reset) clock_.restart(now);
   return true;
+}
+
+// Only connections that are up are judged, so work that left with a hello would wait for its lane.
+void Origin::drop_overtaken_greetings() {
+  for (const auto& channel : paths_.channels()) {
+    if (channel->state != OriginChannel::State::greeting || channel->flights.empty()) continue;
+    STILE_RARE("origin: work that went with a hello is overtaken");
+    paths_.hang_up(*channel);
+  }
 }
 
 bool Origin::handle_ack(OriginChannel& channel, const wire::Frame& frame, Instant now) {

@@ -141,6 +141,10 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   if (!stripe_.range.contains(run.begin)) begin_stripe(run, now);
   const std::size_t most_bytes = bundle_limit(channel, run.begin);
   stripe_.takers.set(paths_.place(channel));
+  append_bundle(channel, run, most_bytes, now);
+}
+
+void Origin::append_bundle(OriginChannel& channel, Range run, std::size_t most_bytes, Instant now) {
   const bool retransmit = run.begin < unsent_;
   channel.output.begin_bundle(retransmit);
   STILE_RARE_IF(retransmit && paths_[channel.lane].fallback, "origin: retransmit on the fallback");
@@ -179,7 +183,8 @@ void Origin::compose_bundle(OriginChannel& channel, Instant now) {
   stripe_.left_bytes -= std::min(stripe_.left_bytes, payload_bytes);
   const std::size_t frame_bytes = frames.size() - frame_at;
   const bool pulls = reply_bytes > frames.size() + bulk_bytes + wire::kMaxInlineBytes;
-  const auto end_bytes = channel.progress.written_bytes() + frames.size() + bulk_bytes;
+  const auto end_bytes =
+      channel.progress.written_bytes() + frames.size() - channel.unwritten_hello_bytes + bulk_bytes;
   const Flight flight{.range = {run.begin, end},
                       .retransmit = retransmit,
                       .bytes = frames.size() - demand_at + payload_bytes,

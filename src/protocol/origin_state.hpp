@@ -225,6 +225,7 @@ class OriginState {
   bool has_work_ = false;          // Since the last reset.
   bool successor_answered_ : 1 = false;
   bool last_met_takes_lists_ : 1 = false;
+  bool has_said_hello_ : 1 = false;  // Ever.
   Errc rejection_ = Errc::ok;
   Sequence rejected_ = Sequence::none;  // It fails once all before it are settled.
   std::optional<Failure> failure_;

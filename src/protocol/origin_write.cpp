@@ -29,7 +29,9 @@ void Origin::end_write(OriginChannel& channel, std::size_t count, Instant now) {
     const bool has_stopped = channel.progress.is_behind() && channel.owed_since() <= now - kLapse;
     if (!has_stopped || count > wire::kMaxInlineBytes) channel.suspicion.clear();
   }
-  if (channel.is_up() && count > 0) channel.progress.note_write(count, now);
+  const std::size_t of_hello = std::min<std::size_t>(count, channel.unwritten_hello_bytes);
+  channel.unwritten_hello_bytes -= static_cast<std::uint8_t>(of_hello);
+  if (!channel.is_closed() && count > of_hello) channel.progress.note_write(count - of_hello, now);
   const bool is_whole =
       channel.is_up() && channel.progress.written_bytes() == channel.progress.composed_bytes();
   channel.output.consume(count, is_whole);
@@ -115,7 +117,38 @@ void Origin::compose_hello(OriginChannel& channel, Instant now) {
                                  .cutoff = owed.cutoff});
   channel.allowance.begin_at(questions_++);
   channel.state = OriginChannel::State::greeting;
+  channel.unwritten_hello_bytes = wire::kHelloFrameBytes;
+  has_said_hello_ = true;
   ++counters_.control_frames;
+}
+
+// Only an endpoint's first hello is sure to find no session, and so no earlier era to wait for.
+// Behind a queue, a contact that has sent no work can still go back into its node's line.
+bool Origin::may_greet_with_work(const OriginChannel& channel, Incarnation process) const {
+  return !has_said_hello_ && channel.state == OriginChannel::State::dialling &&
+         paths_.channels().size() == 1 && channel.lender == nullptr && !failure_ &&
+         !queue_.is_resetting() && process != Incarnation::unknown && process == owner_ &&
+         process == wanted() && debts_.statement(process).cutoff == 0 && grace_ == 0ns;
+}
+
+// The channel still awaits its welcome, and gets no more work before that. So it sends one piece,
+// which no window or pacing delay would have refused.
+bool Origin::greet_with_work(OriginChannel& channel, Incarnation process,
+                             const wire::Preview& preview, Instant now) {
+  if (!may_greet_with_work(channel, process) || preview.session == SessionId::unknown ||
+      !LeaseGrantor::is_plausible(preview.clock))
+    return false;
+  const Range run = next_run();
+  if (run.empty() || !may_leave(run.begin, channel) || !find_source(channel, run.begin))
+    return false;
+  STILE_RARE("origin: work goes with the hello");
+  last_met_ = incarnation_ = channel.proved = process;
+  session_ = preview.session;
+  lease_.handle_clock(preview.clock, now);
+  compose_hello(channel, now);
+  append_bundle(channel, run, tuning_.piece_bytes, now);
+  channel.progress.note_composed(channel.flights.back().end_bytes);
+  return true;
 }
 
 }  // namespace stile::protocol

@@ -131,6 +131,12 @@ struct Welcome {
   Duration clock{};                   ///< The target's CLOCK_BOOTTIME has shown this.
 };
 
+/// What a handshake may tell an origin of the welcome that it would get as a newcomer.
+struct Preview {
+  SessionId session{};  ///< It is reserved (session_ids.hpp).
+  Duration clock{};     ///< As in Welcome.
+};
+
 /// Consecutive operations: this, their descriptors, then their bulk payloads.
 struct Bundle {
   Sequence first{};
@@ -294,7 +300,7 @@ struct BulkCredit {
   std::uint16_t unused = 0;
 };
 
-static_assert(sizeof(Demand) == 24 && sizeof(BulkCredit) == 16);
+static_assert(sizeof(Demand) == 24 && sizeof(BulkCredit) == 16 && sizeof(Preview) == 16);
 static_assert(sizeof(Header) == 8 && sizeof(Hello) == 64 && sizeof(Welcome) == 32 &&
               sizeof(Bundle) == 24 && sizeof(Descriptor) == 24 && sizeof(Probe) == 16 &&
               sizeof(Ack) == 40 && sizeof(Range) == 16 && sizeof(Fetched) == 16 &&
