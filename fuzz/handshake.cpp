@@ -20,8 +20,12 @@ namespace {
 using lanes::Handshake;
 using Record = std::vector<std::byte>;
 
+constexpr lanes::Preview kPreview = {1, 2, 3};
+
 struct End {
-  End(Handshake::Role role, const lanes::Credentials& credentials) : handshake(role, credentials) {
+  End(Handshake::Role role, const lanes::Credentials& credentials, bool offers_proof)
+      : handshake(role, credentials) {
+    if (offers_proof) handshake.offer_early_proof(kPreview);
     collect();
   }
 
@@ -39,6 +43,7 @@ struct End {
     failed |= !handshake.received(bytes.size());
     collect();
     STILE_CHECK(!failed || (!handshake.admitted() && !handshake.may_send()));
+    STILE_CHECK(handshake.preview().value_or(kPreview) == kPreview);
   }
 
   /// The part of `record` that lies at this end's place in its stream.
@@ -54,12 +59,13 @@ struct End {
 };
 
 struct Pair {
-  Pair(const lanes::Credentials& of_dialler, const lanes::Credentials& of_acceptor)
-      : ends{End(Handshake::Role::dialler, of_dialler),
-             End(Handshake::Role::acceptor, of_acceptor)} {}
+  Pair(const lanes::Credentials& of_dialler, const lanes::Credentials& of_acceptor,
+       std::array<bool, 2> offer_proof)
+      : ends{End(Handshake::Role::dialler, of_dialler, offer_proof[0]),
+             End(Handshake::Role::acceptor, of_acceptor, offer_proof[1])} {}
 
   void carry_the_rest() {
-    for (std::size_t turn = 0; turn < 10; ++turn) {
+    for (std::size_t turn = 0; turn < 12; ++turn) {
       ends[turn % 2].deliver(ends[turn % 2].next_of(ends[1 - turn % 2].sent));
     }
   }
@@ -111,12 +117,13 @@ void run(Input input) {
   STILE_CHECK(::sodium_init() >= 0);
   static const lanes::Credentials member{.key = ClusterKey::generate()};
   static const lanes::Credentials outsider{.key = ClusterKey::generate()};
-  Pair earlier(member, member);
+  const std::size_t setting = input.below(256);
+  const auto has = [&](unsigned bit) { return (setting >> bit & 1U) != 0; };
+  const std::array offer_proof{has(6), has(7)};
+  Pair earlier(member, member, offer_proof);
   earlier.carry_the_rest();
   STILE_CHECK(earlier.ends[0].handshake.admitted() && earlier.ends[1].handshake.admitted());
 
-  const std::size_t setting = input.below(256);
-  const auto has = [&](unsigned bit) { return (setting >> bit & 1U) != 0; };
   const bool same_key = setting % 8 != 7;
   static const ClusterKey next = ClusterKey::generate();
   lanes::Keyring keyring;
@@ -129,7 +136,7 @@ void run(Input input) {
                                        .encrypt = has(5),
                                        .pair = member.pair,
                                        .keyring = &keyring};
-  Pair now(of_dialler, of_acceptor);
+  Pair now(of_dialler, of_acceptor, offer_proof);
   while (!input.empty()) meddle(input, now, earlier);
   now.carry_the_rest();
 

@@ -23,6 +23,8 @@ constexpr char kVoucherLabel = 'V';
 constexpr char kSecretLabel = 'S';
 constexpr char kRecordsLabel = 'K';
 constexpr char kMoversLabel = 'M';
+constexpr char kProofLabel = 'P';
+constexpr char kMaskLabel = 'X';
 
 constexpr Handshake::Magic kMagicOfVersion1 = {'S', 'T', 'I', 'L', 'E', '\n', 1, 0};
 
@@ -156,14 +158,24 @@ Handshake::Handshake(Role role, const Credentials& credentials, const Setting& s
 
 void Handshake::offer(LinkKind kind) {
   offered_ = kind;
-  Share& share = our_share();
-  share.offer.link_kinds |= bit_of(kind);
-  share.checksum = checksum_of(share);
+  add_to_offer(0, bit_of(kind));
 }
 
 void Handshake::offer_movers() {
+  add_to_offer(kMovers);
+}
+
+// An acceptor that lacks the feature finds the share there when it comes to read it.
+void Handshake::offer_early_proof(const Preview& preview) {
+  add_to_offer(kEarlyProof);
+  preview_ = preview;
+  if (role_ == Role::dialler) output_ = bytes_of(reply_).first(offsetof(Reply, response));
+}
+
+void Handshake::add_to_offer(std::uint64_t features, std::uint32_t link_kinds) {
   Share& share = our_share();
-  share.offer.features |= kMovers;
+  share.offer.features |= features;
+  share.offer.link_kinds |= link_kinds;
   share.checksum = checksum_of(share);
 }
 
@@ -196,6 +208,8 @@ Status Handshake::received(std::size_t count) {
     status = handle_opening();
   } else if (step_ == Step::share && input_.empty()) {
     status = handle_share();
+  } else if (step_ == Step::proof && input_.empty()) {
+    status = handle_proof();
   } else if (step_ == Step::response && input_.empty()) {
     status = handle_response();
   } else if (step_ == Step::verdict && input_.empty()) {
@@ -240,7 +254,7 @@ Status Handshake::handle_share() {
   const auto terms = negotiate(our_share().offer, their_share().offer);
   if (!terms) {
     if (role_ == Role::dialler) {
-      output_ = bytes_of(reply_.share);  // So that both can say why.
+      if (!offers_proof()) output_ = bytes_of(reply_.share);  // So that both can say why.
       if (is_outdated(challenge_.share.offer)) note_outdated();
     }
     return tl::unexpected(terms.error());
@@ -249,17 +263,49 @@ Status Handshake::handle_share() {
   if (role_ == Role::acceptor) {
     input_ = room_for(reply_.response);
     step_ = Step::response;
-    return {};
+    return has_proof() ? give_proof() : Status();
   }
   if (!agree_on_secret()) return wrong_key();
-  step_ = Step::link;
-  if (!needs_link()) respond();
+  if (has_proof()) {
+    input_ = room_for(challenge_.proof);
+    step_ = Step::proof;
+  } else {
+    prepare_response();
+  }
   return {};
 }
 
 // Its messages lie one behind the other, and some of the earlier may be unwritten.
 void Handshake::extend_challenge(Bytes message) {
   output_ = {message.data() - output_.size(), output_.size() + message.size()};
+}
+
+// It admits nobody: an opening and a share can be replayed, and only the response cannot.
+Status Handshake::give_proof() {
+  Proof& proof = challenge_.proof;
+  const bool may_have_key = vouched_for_ && agree_on_secret();
+  if (may_have_key) {
+    proof.preview = masked(preview_);
+    proof.mac = proof_mac();
+  }
+  proof.checksum = checksum_of(proof);
+  extend_challenge(bytes_of(proof));
+  if (!may_have_key) return wrong_key();
+  return {};
+}
+
+Status Handshake::handle_proof() {
+  const Proof& proof = challenge_.proof;
+  if (proof.checksum != checksum_of(proof)) return fail_as_damaged();
+  if (!same(proof.mac, proof_mac())) return wrong_key();
+  preview_ = masked(proof.preview);
+  prepare_response();
+  return {};
+}
+
+std::optional<Preview> Handshake::preview() const {
+  if (!has_proof() || step_ != Step::verdict) return std::nullopt;
+  return preview_;
 }
 
 // No verdict will come. But whoever acts on a peer's death must tell a peer that is only outdated
@@ -274,13 +320,19 @@ bool Handshake::seeks_another_process() const {
   return sought != 0 && sought != fingerprint(challenge_.share.key);
 }
 
+void Handshake::prepare_response() {
+  step_ = Step::link;
+  if (!needs_link()) respond();
+}
+
 void Handshake::respond() {
   verdict_ = std::make_unique<Verdict>();
   awaits_verdict_ = needs_link() || seeks_another_process();
   reply_.response.mac = response_mac();
   reply_.response.checksum = checksum_of(reply_.response);
   derive_record_keys();
-  output_ = bytes_of(reply_).subspan(offsetof(Reply, share));
+  output_ =
+      bytes_of(reply_).subspan(offers_proof() ? offsetof(Reply, response) : offsetof(Reply, share));
   input_ = room_for(*verdict_);
   step_ = Step::verdict;
 }
@@ -290,7 +342,8 @@ Status Handshake::handle_response() {
   if (response.checksum != checksum_of(response)) return fail_as_damaged();
 
   // Agreeing is dear, so it is not done for whoever asks.
-  const bool has_key = vouched_for_ && agree_on_secret() && same(response.mac, response_mac());
+  const bool has_secret = has_proof() || (vouched_for_ && agree_on_secret());
+  const bool has_key = has_secret && same(response.mac, response_mac());
   verdict_ = std::make_unique<Verdict>(has_key ? judge(response) : Verdict());
   note_link(response.link);
   if (has_key && needs_link() && verdict_->recognition != Recognition::someone_else) {
@@ -414,6 +467,18 @@ void Handshake::find_diallers_key() {
 Handshake::Voucher Handshake::voucher(const ClusterKey& key) const {
   const Mac mac = hmac(key.bytes, {bytes_of(kVoucherLabel), bytes_of(reply_.opening.nonce)});
   return {mac[0], mac[1], mac[2], mac[3]};
+}
+
+// It undoes itself. Whoever replays an opening gets a proof, and must learn nothing from it.
+Preview Handshake::masked(Preview preview) const {
+  const Mac mask = hmac(secret_, {bytes_of(kMaskLabel)});
+  std::ranges::transform(preview, mask, preview.begin(), std::bit_xor<std::uint8_t>());
+  return preview;
+}
+
+// The secret stands for both openings and both shares.
+Handshake::Mac Handshake::proof_mac() const {
+  return hmac(secret_, {bytes_of(kProofLabel), bytes_of(challenge_.proof.preview)});
 }
 
 // Both openings are under it, so whoever narrows a range to force a downgrade is found out.

@@ -5,12 +5,16 @@
 //     both ways, at once    Opening    the versions that it speaks, a nonce
 //     acceptor -> dialler   Share      its public key, and its offer of terms
 //     dialler -> acceptor   Share      the same
-//                           Response   its address, whom it wants, a MAC over all so far
+//     acceptor -> dialler   Proof      only if both offer it: a preview for its user, a MAC
+//     dialler -> acceptor   Response   its address, whom it wants, a MAC over all so far
 //     acceptor -> dialler   Verdict    its address, whether it matches, a MAC
 //
 // The MACs, and the keys that sign what follows, come from the connection's *secret*. That takes
 // the cluster key and one of the two private keys, so not even a member that carries the bytes has
 // it.
+//
+// A dialler that offers the proof sends its share with its opening. So after one round trip it
+// knows which process has answered, where otherwise it takes two.
 //
 // The dialler may send behind its response without waiting for the verdict, unless it seeks one
 // process and the share is another's. A node that does not match the address reads none of that.
@@ -70,6 +74,9 @@ struct Answerer {
   std::optional<std::array<std::uint8_t, 32>> mover_binding{};  ///< As the Handshake's.
 };
 
+/// What an acceptor's user tells a dialler's with the proof. Only those two can read it.
+using Preview = std::array<std::uint8_t, 16>;
+
 class Handshake {
  public:
   enum class Role : std::uint8_t { dialler, acceptor };
@@ -100,6 +107,12 @@ class Handshake {
   struct Share {
     PublicKey key{};
     Offer offer{};
+    std::uint64_t checksum = 0;
+  };
+  /// All zeros but its checksum if the dialler's opening had the wrong voucher.
+  struct Proof {
+    Preview preview{};  ///< Masked.
+    Mac mac{};
     std::uint64_t checksum = 0;
   };
   struct Lanes {
@@ -137,6 +150,7 @@ class Handshake {
   struct Challenge {
     Opening opening;
     Share share;
+    Proof proof;
   };
   /// All that a dialler says.
   struct Reply {
@@ -144,8 +158,8 @@ class Handshake {
     Share share;
     Response response;
   };
-  static_assert(sizeof(Opening) == 40 && sizeof(Share) == 64 && sizeof(Response) == 744 &&
-                sizeof(Verdict) == 408);
+  static_assert(sizeof(Opening) == 40 && sizeof(Share) == 64 && sizeof(Proof) == 56 &&
+                sizeof(Response) == 744 && sizeof(Verdict) == 408);
   static_assert(std::has_unique_object_representations_v<Challenge> &&
                 std::has_unique_object_representations_v<Reply> &&
                 std::has_unique_object_representations_v<Verdict>);
@@ -166,6 +180,8 @@ class Handshake {
   void offer(LinkKind kind);
   /// Likewise, for this connection alone.
   void offer_movers();
+  /// Likewise. The preview is an acceptor's.
+  void offer_early_proof(const Preview& preview = {});
   [[nodiscard]] bool awaits_link() const { return step_ == Step::link; }
   void set_link(const LinkParameters& parameters);
 
@@ -215,7 +231,9 @@ class Handshake {
   [[nodiscard]] std::optional<RecordKeys> take_record_keys() {
     return std::exchange(record_keys_, {});
   }
-  /// Once admitted: the other end has proved that this is its own.
+  /// For a dialler, from a sound proof to the verdict.
+  [[nodiscard]] std::optional<Preview> preview() const;
+  /// Once admitted, or with a preview: the other end has proved that this is its own.
   [[nodiscard]] const PublicKey& peer_key() const { return their_share().key; }
 
   /// Once admitted, if both ends have offered movers: a secret that only they have.
@@ -234,19 +252,28 @@ class Handshake {
 
  private:
   /// What is awaited.
-  enum class Step : std::uint8_t { opening, share, link, response, verdict, done, failed };
+  enum class Step : std::uint8_t { opening, share, proof, link, response, verdict, done, failed };
 
   [[nodiscard]] Status handle_opening();
   [[nodiscard]] Status handle_share();
   void extend_challenge(Bytes message);
+  [[nodiscard]] Status give_proof();
+  [[nodiscard]] Status handle_proof();
   void note_outdated();
   [[nodiscard]] bool seeks_another_process() const;
+  void prepare_response();
   void respond();
   void give_verdict(bool has_key);
   [[nodiscard]] bool needs_link() const {
     return offered_ != LinkKind::tcp && terms_.link_kind == offered_;
   }
   void note_link(const LinkParameters& parameters);
+  void add_to_offer(std::uint64_t features, std::uint32_t link_kinds = 0);
+  [[nodiscard]] bool offers_proof() const {
+    const Share& ours = role_ == Role::dialler ? reply_.share : challenge_.share;
+    return (ours.offer.features & kEarlyProof) != 0;
+  }
+  [[nodiscard]] bool has_proof() const { return (terms_.features & kEarlyProof) != 0; }
   [[nodiscard]] Share& our_share() {
     return role_ == Role::dialler ? reply_.share : challenge_.share;
   }
@@ -261,6 +288,8 @@ class Handshake {
   void derive_record_keys();
   [[nodiscard]] Voucher voucher(const ClusterKey& key) const;
   void find_diallers_key();
+  [[nodiscard]] Preview masked(Preview preview) const;
+  [[nodiscard]] Mac proof_mac() const;
   [[nodiscard]] Mac response_mac() const;
   [[nodiscard]] Mac verdict_mac() const;
 
@@ -278,6 +307,7 @@ class Handshake {
   const unsigned lane_;
   const std::shared_ptr<const ports::Host> host_;
   Challenge challenge_;
+  Preview preview_{};
   Reply reply_;
   std::unique_ptr<Verdict> verdict_;  // Made late: thousands of strangers may be kept waiting.
   Terms terms_;

@@ -133,6 +133,12 @@ void Link::write_handshake() {
       checked(stream_.write({&from, 1}, holds_a_message_ ? Sending::more : Sending::copy)));
 }
 
+std::optional<Link::Proved> Link::proved() const {
+  const auto preview = handshake_ && may_write() ? handshake_->preview() : std::nullopt;
+  if (!preview) return std::nullopt;
+  return Proved{fingerprint(handshake_->peer_key()), *preview};
+}
+
 void Link::push() {
   if (holds_a_message_) stream_.socket().push();
   holds_a_message_ = false;
@@ -161,7 +167,8 @@ void Link::await(std::size_t bytes) {
 std::size_t Link::write(std::span<const Bytes> from, Handling handling) {
   if (!may_write()) return 0;
   const std::size_t count = checked(writer_.write(stream_, from, handling));
-  if (holds_a_message_ && count > 0) holds_a_message_ = false;
+  if (count > 0 && holds_a_message_ != handling.is_followed)
+    holds_a_message_ = handling.is_followed;
   return count;
 }
 

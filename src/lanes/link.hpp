@@ -26,6 +26,7 @@ class Link {
   void offer(CarrierPort& port, const SocketAddress& local, CarrierPort::Wake wake);
   /// Likewise, as the Handshake's.
   void offer_movers() { handshake_->offer_movers(); }
+  void offer_early_proof(const Preview& preview = {}) { handshake_->offer_early_proof(preview); }
 
   /// Takes the handshake as far as it will go. To be called whenever what
   /// interest() named has happened, or the faults have changed.
@@ -116,6 +117,12 @@ class Link {
   void forget_dialler_key() { keeps_dialler_key_ = false; }
   /// Those that both ends have, once it may write.
   [[nodiscard]] std::uint16_t features() const { return features_; }
+  struct Proved {
+    std::uint64_t incarnation = 0;
+    Preview preview{};
+  };
+  /// For a dialler that may write, and has yet to be admitted: what the proof has shown, if any.
+  [[nodiscard]] std::optional<Proved> proved() const;
   /// For a dialler, once: who admitted it.
   [[nodiscard]] std::unique_ptr<Answerer> take_answerer() { return std::move(answerer_); }
   void identify(const Path& path) { stream_.identify(path); }

@@ -44,8 +44,8 @@ IoResult RecordWriter::write(FaultySocket& socket, std::span<const Bytes> from, 
   Cursor cursor(from);
   const std::size_t total = total_size(from);
   for (std::size_t left = total; left > 0;) {
-    const Step step = owed_.empty() ? copy(socket, cursor, batch_of(left), handling.snapshot, left)
-                                    : pay(socket, left);
+    const Step step =
+        owed_.empty() ? copy(socket, cursor, batch_of(left), handling, left) : pay(socket, left);
     cursor.skip(step.taken_bytes);
     left -= step.taken_bytes;
     if (!step.whole) return {total - left, step.error};
@@ -56,7 +56,7 @@ IoResult RecordWriter::write(FaultySocket& socket, std::span<const Bytes> from, 
 // A run for each chunk. The caller may get its buffer back before a full socket has room
 // again, so whatever has been promised by then must be copied, and this way that is little.
 RecordWriter::Step RecordWriter::copy(FaultySocket& socket, Cursor from, std::size_t bytes,
-                                      bool snapshot, std::size_t offered_bytes) {
+                                      Handling handling, std::size_t offered_bytes) {
   struct Run {
     RecordHeader header;
     Bytes chunk;
@@ -68,7 +68,7 @@ RecordWriter::Step RecordWriter::copy(FaultySocket& socket, Cursor from, std::si
   SliceList<Bytes> list;
   for (; count < storage.size() && sealed_bytes < bytes; ++count) {
     Run& run = storage[count];
-    const bool packed = snapshot || (is_short(from.peek()) && is_short(from.peek(1)));
+    const bool packed = handling.snapshot || (is_short(from.peek()) && is_short(from.peek(1)));
     if (packed || signet_.encrypts()) {
       if (room.empty()) room = scratch_.of_this_thread();
       // Behind its header, so that a series of such runs is one slice to the kernel.
@@ -89,8 +89,8 @@ RecordWriter::Step RecordWriter::copy(FaultySocket& socket, Cursor from, std::si
     }
     sealed_bytes += run.chunk.size();
   }
-  const IoResult sent =
-      socket.write(list.slices(), sealed_bytes < offered_bytes ? Sending::more : Sending::copy);
+  const bool is_followed = handling.is_followed || sealed_bytes < offered_bytes;
+  const IoResult sent = socket.write(list.slices(), is_followed ? Sending::more : Sending::copy);
 
   Step step{.whole = sent.bytes == list.bytes(), .error = sent.error};
   std::size_t left = sent.bytes;

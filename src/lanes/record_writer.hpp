@@ -14,6 +14,8 @@ namespace stile::lanes {
 struct Handling {
   /// Seal a copy. It is slower, but holds even if the bytes change meanwhile.
   bool snapshot = false;
+  /// As Sending::more.
+  bool is_followed = false;
 };
 
 class RecordWriter {
@@ -45,7 +47,7 @@ class RecordWriter {
     int error = 0;
   };
 
-  [[nodiscard]] Step copy(FaultySocket& socket, Cursor from, std::size_t bytes, bool snapshot,
+  [[nodiscard]] Step copy(FaultySocket& socket, Cursor from, std::size_t bytes, Handling handling,
                           std::size_t offered_bytes);
   [[nodiscard]] Step pay(FaultySocket& socket, std::size_t offered_bytes);
   void owe(Bytes bytes) { owed_.insert(owed_.end(), bytes.begin(), bytes.end()); }

@@ -70,11 +70,12 @@ lanes::NameDigest Roster::name_sought_at(const Address& peer) const {
 }
 
 std::shared_ptr<Session> Roster::session(Context& context, OriginId endpoint,
-                                         const SocketAddress& peer, const SocketAddress& source) {
+                                         const SocketAddress& peer, const SocketAddress& source,
+                                         protocol::SessionId named) {
   const std::lock_guard lock(mutex_);
   if (const auto found = sessions_.find(endpoint); found != sessions_.end()) return found->second;
-  last_session_ = protocol::successor(last_session_);
-  auto session = std::make_shared<Session>(context, last_session_, peer, source);
+  const protocol::SessionId id = session_ids_.choose(named);
+  auto session = std::make_shared<Session>(context, id, ++last_session_, peer, source);
   sessions_.emplace(endpoint, session);
   return session;
 }
@@ -119,6 +120,7 @@ std::shared_ptr<Session> Roster::forget_if_gone(OriginId endpoint, Instant befor
   if (session.use_count() > 1 || session->last_hangup() >= before || session->has_hung_put())
     return session;
   if (cut_offs_ && session->was_cut_off()) cut_offs_->insert(endpoint.node);
+  session_ids_.forget(session->id());
   add_up(*session, departed_);
   return std::move(sessions_.extract(found).mapped());
 }
@@ -135,6 +137,7 @@ bool Roster::take_cut_off(const lanes::PublicKey& node) {
 
 void Roster::clear() {
   const std::lock_guard lock(mutex_);
+  for (const auto& [endpoint, session] : sessions_) session_ids_.forget(session->id());
   sessions_.clear();
 }
 

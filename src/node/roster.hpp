@@ -15,6 +15,7 @@
 #include "lanes/identity.hpp"
 #include "lanes/key_pair.hpp"
 #include "protocol/ids.hpp"
+#include "protocol/session_ids.hpp"
 #include "stile/snapshot.hpp"
 #include "values/time.hpp"
 
@@ -29,6 +30,9 @@ class Session;
 struct OriginId {
   protocol::EndpointId endpoint{};
   lanes::PublicKey node{};
+
+  /// So one node's debt does not hang up on the first contacts of all.
+  [[nodiscard]] protocol::SessionIds::Group group() const { return node.front(); }
 
   friend bool operator==(const OriginId&, const OriginId&) = default;
   /// One node's are together.
@@ -57,10 +61,13 @@ class Roster {
 
   /// The session with this endpoint of a peer's, which is begun if there is none.
   /// `peer` is the name that it claims, and `source` where its first connection came from.
-  /// It is not forgotten while anyone else refers to it.
+  /// `named` is the hello's. It is not forgotten while anyone else refers to it.
   [[nodiscard]] std::shared_ptr<Session> session(Context& context, OriginId endpoint,
                                                  const SocketAddress& peer,
-                                                 const SocketAddress& source = {});
+                                                 const SocketAddress& source = {},
+                                                 protocol::SessionId named = {});
+  /// For the calls that any thread may make.
+  [[nodiscard]] protocol::SessionIds& session_ids() { return session_ids_; }
   [[nodiscard]] std::vector<std::shared_ptr<Session>> sessions() const;
   [[nodiscard]] std::vector<std::shared_ptr<Session>> sessions_of(
       const lanes::PublicKey& node) const;
@@ -97,7 +104,8 @@ class Roster {
   // Peers choose the ids, and could choose ones that collide in a hash table.
   std::map<OriginId, std::shared_ptr<Session>> sessions_;
   std::optional<std::set<lanes::PublicKey>> cut_offs_;
-  protocol::SessionId last_session_ = protocol::SessionId::unknown;
+  protocol::SessionIds session_ids_;
+  std::uint64_t last_session_ = 0;
   Snapshot departed_;  // The totals of the endpoints and sessions that are no more.
   std::uint64_t departed_fallback_bytes_ = 0;
   mutable std::chrono::duration<double> highest_wait_total_{};

@@ -161,8 +161,7 @@ TEST_F(Damage, IsLoggedAsAWarningByTheEndThatFindsIt) {
   expect_line("from", origin.address().lanes[0].socket);
   // Before its verdict the other end has not shown the key, and damage is only counted.
   using lanes::Handshake;
-  constexpr std::size_t kAdmission =
-      sizeof(Handshake::Opening) + sizeof(Handshake::Share) + sizeof(Handshake::Verdict);
+  constexpr std::size_t kAdmission = sizeof(Handshake::Challenge) + sizeof(Handshake::Verdict);
   static_assert(kAdmission > 200);
   flip.arm(false, 200, 0);
   ASSERT_TRUE(exchange(4 * kKiB));

@@ -4,6 +4,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <bit>
 #include <random>
 #include <utility>
 
@@ -125,7 +126,12 @@ bool RawPeer::shake_hands(const ClusterKey& key, const Address& name) {
 
 bool RawPeer::shake_hands(lanes::Handshake::Role role, const lanes::Credentials& credentials) {
   lanes::Handshake handshake(role, credentials);
+  return shake_hands(handshake);
+}
+
+bool RawPeer::shake_hands(lanes::Handshake& handshake) {
   while (true) {
+    if (const auto preview = handshake.preview()) preview_ = std::bit_cast<wire::Preview>(*preview);
     send(handshake.output());
     handshake.wrote(handshake.output().size());
     if (handshake.admitted()) break;

@@ -52,6 +52,9 @@ class RawPeer {
   /// Plays either part.
   [[nodiscard]] bool shake_hands(lanes::Handshake::Role role,
                                  const lanes::Credentials& credentials);
+  [[nodiscard]] bool shake_hands(lanes::Handshake& handshake);
+  /// What came with the acceptor's proof.
+  [[nodiscard]] std::optional<protocol::wire::Preview> preview() const { return preview_; }
   /// By default, begins a new endpoint's session. True if welcomed.
   [[nodiscard]] bool say_hello(const protocol::wire::Hello& hello = new_hello());
   /// Skips to the next acknowledgement, unless the other end hangs up.
@@ -69,6 +72,7 @@ class RawPeer {
 
   os::File socket_;
   std::vector<std::byte> recording_;
+  std::optional<protocol::wire::Preview> preview_;
   bool sealing_ = false;
   lanes::Signet sending_;
   lanes::Signet receiving_;

@@ -107,9 +107,8 @@ class Relay : public testing::TestWithParam<Wary> {
     Stream& stream = streams[{passage.connection, passage.outward}];
     std::ranges::copy(passage.bytes, std::back_inserter(stream.heard));
     const std::size_t handshake_bytes =
-        passage.outward
-            ? sizeof(Handshake::Reply)
-            : sizeof(Handshake::Opening) + sizeof(Handshake::Share) + sizeof(Handshake::Verdict);
+        passage.outward ? sizeof(Handshake::Reply)
+                        : sizeof(Handshake::Challenge) + sizeof(Handshake::Verdict);
     Record& out = passage.instead.emplace();
     for (std::uint64_t at = passage.offset; const std::byte byte : passage.bytes)
       (at++ < handshake_bytes ? out : stream.pending).push_back(byte);

@@ -137,14 +137,14 @@ TEST_F(Stranger, OfAnotherVersionIsNamedInTheDiallersError) {
   const auto [error, most_bytes] =
       dial_impostor(bytes_of(checksummed(Handshake::Opening{.versions = {999, 999}})));
   EXPECT_THAT(std::string(error.message()), HasSubstr("version 999, and this node version 9"));
-  EXPECT_EQ(most_bytes, sizeof(Handshake::Opening));
+  EXPECT_EQ(most_bytes, sizeof(Handshake::Opening) + sizeof(Handshake::Share));
 }
 
 TEST_F(Stranger, APeerOfTheLastReleaseIsRefusedAndBothVersionsAreNamed) {
   const auto [error, most_bytes] =
       dial_impostor(bytes_of(checksummed(Handshake::Opening{.versions = {4, 8}})));
   EXPECT_THAT(std::string(error.message()), HasSubstr("versions 4 to 8, and this node version 9"));
-  EXPECT_EQ(most_bytes, sizeof(Handshake::Opening));
+  EXPECT_EQ(most_bytes, sizeof(Handshake::Opening) + sizeof(Handshake::Share));
 }
 
 // All that an acceptor of version 1 says is this and a nonce: less than an opening.
@@ -153,7 +153,7 @@ constexpr std::array<char, 24> kOfVersion1 = {'S', 'T', 'I', 'L', 'E', '\n', 1, 
 TEST_F(Stranger, OfVersion1IsNamedInTheDiallersError) {
   const auto [error, most_bytes] = dial_impostor(bytes_of(kOfVersion1));
   EXPECT_THAT(std::string(error.message()), HasSubstr("version 1, and this node version 9"));
-  EXPECT_LE(most_bytes, sizeof(Handshake::Opening));
+  EXPECT_LE(most_bytes, sizeof(Handshake::Opening) + sizeof(Handshake::Share));
 }
 
 TEST_F(Stranger, OfVersion1FindsANewerVersionWhereItLooksForOne) {

@@ -47,6 +47,8 @@ class InMemory : public Handshakes {
     setting.sought.address.incarnation = sought;
     dialler.reset(new End{{Role::dialler, of_dialler, setting}});
     acceptor.reset(new End{{Role::acceptor, of_acceptor, setting}});
+    if (dialler_offers_proof) dialler->handshake.offer_early_proof();
+    if (acceptor_offers_proof) acceptor->handshake.offer_early_proof(kPreview);
     collect(Role::acceptor, *acceptor, meddle);
     for (int round = 0; round < 2; ++round) {
       carry(Role::dialler, *dialler, *acceptor, meddle);
@@ -58,6 +60,9 @@ class InMemory : public Handshakes {
   unsigned lane = 2;
   NameDigest claim{};
   std::uint64_t sought = 0;
+  static constexpr Preview kPreview = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12, 13, 14, 15, 16};
+  bool dialler_offers_proof = false;
+  bool acceptor_offers_proof = false;
   std::unique_ptr<End> dialler;
   std::unique_ptr<End> acceptor;
 
@@ -114,7 +119,14 @@ TEST_F(InMemory, ADiallerWithoutTheKeyIsToldNoLaneAndIsNotTakenForDamage) {
   EXPECT_THAT(verdict.first(offsetof(Handshake::Verdict, checksum)), testing::Each(std::byte{0}));
 }
 
-TEST_F(InMemory, EveryFlippedBitIsFoundToBeDamageByTheEndThatReadsIt) {
+class WithOrWithoutAProof : public InMemory, public testing::WithParamInterface<bool> {
+ protected:
+  WithOrWithoutAProof() { dialler_offers_proof = acceptor_offers_proof = GetParam(); }
+};
+
+INSTANTIATE_TEST_SUITE_P(Handshakes, WithOrWithoutAProof, testing::Bool());
+
+TEST_P(WithOrWithoutAProof, EveryFlippedBitIsFoundToBeDamageByTheEndThatReadsIt) {
   shake();
   const std::size_t sizes[] = {dialler->sent.size(), acceptor->sent.size()};
   for (const Role victim : {Role::dialler, Role::acceptor}) {
@@ -297,6 +309,80 @@ TEST_F(InMemory, NobodyCanTalkTheTermsDown) {
     });
     EXPECT_FALSE(dialler->handshake.admitted() || acceptor->handshake.admitted());
   }
+}
+
+class AnEarlyProof : public InMemory {
+ protected:
+  AnEarlyProof() { dialler_offers_proof = acceptor_offers_proof = true; }
+
+  /// What the dialler has been shown by the time that it responds, if it does.
+  std::optional<Preview> preview(const std::function<void(Handshake::Challenge&)>& change = {}) {
+    std::optional<Preview> shown;
+    shake([&](Role sender, MutableBytes sent, std::size_t fresh) {
+      if (sender == Role::dialler && fresh != 0) shown = dialler->handshake.preview();
+      if (sender != Role::acceptor || sent.size() != sizeof heard) return;
+      std::memcpy(&heard, sent.data(), sizeof heard);
+      if (!change) return;
+      change(heard);
+      heard.share = test::checksummed(heard.share);
+      heard.proof = test::checksummed(heard.proof);
+      std::memcpy(sent.data(), &heard, sizeof heard);
+    });
+    return shown;
+  }
+
+  Handshake::Challenge heard;
+};
+
+TEST_F(AnEarlyProof, ShowsThePreviewAfterOneRoundTripAndToNobodyElse) {
+  EXPECT_EQ(preview(), kPreview);
+  EXPECT_NE(heard.proof.preview, kPreview);
+  EXPECT_TRUE(dialler->handshake.admitted() && acceptor->handshake.admitted());
+}
+
+TEST_F(AnEarlyProof, IsLeftOutIfEitherEndLacksIt) {
+  for (bool* offers : {&dialler_offers_proof, &acceptor_offers_proof}) {
+    *offers = false;
+    EXPECT_EQ(preview(), std::nullopt);
+    EXPECT_TRUE(dialler->handshake.admitted() && acceptor->handshake.admitted());
+    *offers = true;
+  }
+}
+
+TEST_F(AnEarlyProof, CannotBeChangedOrReplayedOrClaimedForAnotherKey) {
+  ASSERT_EQ(preview(), kPreview);
+  const Handshake::Proof earlier = heard.proof;
+  const std::function<void(Handshake::Challenge&)> changes[] = {
+      [](auto& challenge) { challenge.proof.preview[8] ^= 1U; },
+      [&](auto& challenge) { challenge.proof = earlier; },
+      [](auto& challenge) { challenge.share.key = KeyPair().public_key(); },
+      [](auto& challenge) { challenge.share.offer.ciphers |= 1U << 9U; }};
+  for (const auto& change : changes) {
+    EXPECT_EQ(preview(change), std::nullopt);
+    EXPECT_THAT(dialler->error, HasSubstr("cluster key"));
+    EXPECT_FALSE(dialler->handshake.may_send() || acceptor->handshake.admitted());
+  }
+}
+
+TEST_F(AnEarlyProof, CannotBeStruckFromTheOffer) {
+  shake([](Role sender, MutableBytes sent, std::size_t fresh) {
+    if (sender != Role::dialler || fresh != 0) return;
+    Handshake::Share share;
+    std::memcpy(&share, &sent[sizeof(Handshake::Opening)], sizeof share);
+    share.offer.features &= ~kEarlyProof;
+    share = test::checksummed(share);
+    std::memcpy(&sent[sizeof(Handshake::Opening)], &share, sizeof share);
+  });
+  EXPECT_FALSE(dialler->handshake.admitted() || acceptor->handshake.admitted());
+}
+
+TEST_F(AnEarlyProof, IsAllZerosForAStranger) {
+  of_dialler.key = ClusterKey::generate();
+  EXPECT_EQ(preview(), std::nullopt);
+  EXPECT_THAT(heard.proof.preview, testing::Each(0));
+  EXPECT_THAT(heard.proof.mac, testing::Each(0));
+  for (const End* end : {dialler.get(), acceptor.get()})
+    EXPECT_THAT(end->error, HasSubstr("cluster key"));
 }
 
 class Ciphers : public InMemory {

@@ -72,6 +72,16 @@ class Sessions : public testing::Test {
   Roster& roster = context.roster;
 };
 
+// Its origin's retransmissions would be applied again.
+TEST_F(Sessions, OneThatWasReservedDoesNotBeginAgainOnceItIsForgotten) {
+  const SessionId reserved = roster.session_ids().reserve();
+  const OriginId origin{EndpointId{1}};
+  EXPECT_EQ(roster.session(context, origin, {}, {}, reserved)->id(), reserved);
+  std::ignore = roster.forget_if_gone(origin, kNever);
+  ASSERT_THAT(roster.origins(), testing::IsEmpty());
+  EXPECT_NE(roster.session(context, origin, {}, {}, reserved)->id(), reserved);
+}
+
 TEST_F(Sessions, ASnapshotThatWaitsForOneKeepsNoOtherFromBeginning) {
   const auto busy = session(1);
   Snapshot snapshot;

@@ -18,8 +18,7 @@ CallResult SessionCalls::handle(Service service, Bytes request,
   } catch (const std::bad_alloc&) {
     return {.status = Errc::try_again};
   }
-  return services_.handle(service, {caller_, protocol::raw(session_), expiry.deadline}, request,
-                          ring_);
+  return services_.handle(service, {caller_, session_, expiry.deadline}, request, ring_);
 }
 
 Errc SessionCalls::try_notify(Bytes data, protocol::LeaseEnd expiry) {

@@ -15,7 +15,7 @@ namespace stile::node {
 /// Under the session's lock.
 class SessionCalls final : public protocol::Calls {
  public:
-  SessionCalls(Services& services, NotificationQueue& notifications, protocol::SessionId session)
+  SessionCalls(Services& services, NotificationQueue& notifications, std::uint64_t session)
       : services_(services), notifications_(notifications), session_(session) {}
 
   /// With each handshake, since a node may gain lanes.
@@ -24,6 +24,7 @@ class SessionCalls final : public protocol::Calls {
     caller_ = std::move(address);
     sender_.reset();
   }
+  [[nodiscard]] std::uint64_t session() const { return session_; }
   [[nodiscard]] const Address& caller() const { return caller_; }
   /// Whether it has made any call but those that only ask after the node.
   [[nodiscard]] bool has_brought_work() const { return has_brought_work_; }
@@ -47,7 +48,7 @@ class SessionCalls final : public protocol::Calls {
 
   Services& services_;
   NotificationQueue& notifications_;
-  const protocol::SessionId session_;
+  const std::uint64_t session_;
   Address caller_;
   std::shared_ptr<NotificationQueue::Sender> sender_;  // From its first notification on.
   Services::DueRing ring_;

@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "lanes/prefetch.hpp"
@@ -77,6 +78,9 @@ InboundConnection::InboundConnection(Context& context, lanes::Socket socket, uns
                 std::shared_ptr<const ports::Host>(own, &own->host));
   offer_rdma();
   offer_movers(remote_);
+  hello_->reserved = context.roster.session_ids().reserve();
+  link_->offer_early_proof(
+      std::bit_cast<lanes::Preview>(protocol::wire::Preview{hello_->reserved, os::boot_time()}));
   link_->gather_writes();
   set_lane(lane);
   if (lane < own->ports.size())
@@ -194,10 +198,11 @@ bool InboundConnection::receive_hello() {
     const auto binding = link_->mover_binding();
     if (binding && !adopt_mover(remote_, movers::Role::listener, *binding)) return false;
     attach(*hello);
+    const bool is_wanted = !is_recalled(*hello);
     hello_.reset();
     link_->forget_dialler_key();
     context_.cap->opened();
-    return true;
+    return is_wanted;
   } else {
     refuse("its hello was malformed");
   }
@@ -226,8 +231,17 @@ void InboundConnection::find_session(const protocol::wire::Hello& hello) {
   end_as_stranger();
   // No successor may come to turn it out, if its origin gives it up and the news is lost.
   if (hello.stream != 0) link_->stream().socket().keep_alive_after(std::chrono::seconds(5));
-  session_ = context_.roster.session(context_, {hello.endpoint, link_->dialler_key()},
-                                     link_->peer_name(), remote_);
+  const bool means_us = hello.incarnation == context_.incarnation;
+  session_ =
+      context_.roster.session(context_, {hello.endpoint, link_->dialler_key()}, link_->peer_name(),
+                              remote_, means_us ? hello.session : protocol::SessionId::unknown);
+}
+
+// An origin that still wants that work done sends it again.
+bool InboundConnection::is_recalled(const protocol::wire::Hello& hello) const {
+  const OriginId origin{hello.endpoint, link_->dialler_key()};
+  return hello.session == hello_->reserved &&
+         context_.roster.session_ids().is_recalled(origin.group(), hello.session);
 }
 
 void InboundConnection::attach(const protocol::wire::Hello& hello) {
@@ -386,6 +400,7 @@ bool InboundConnection::write(Turn& turn) {
   if (channel_->asked_bytes() >= kLongCopyBytes) turn.bulk_bytes += channel_->asked_bytes();
   Bytes from;
   std::size_t capacity = 0;
+  bool welcomes = false;
   for (std::span<protocol::Copy> copies;; fill_replies(copies)) {
     const auto target = access();
     if (std::exchange(untold_, Untold::nothing) == Untold::copy) target->end_copy(*channel_);
@@ -396,6 +411,7 @@ bool InboundConnection::write(Turn& turn) {
         protocol::TargetLag::encode(spare_threads(), IoThread::survey().own_lag));
     target->set_thread_load(thread_load());
     target->set_crowded(context_.cap->is_crowded());
+    welcomes = channel_->state == protocol::TargetChannel::State::greeted;
     from = target->begin_write(*channel_, clock_now());
     if (channel_->is_closed()) return false;
     capacity = channel_->output.capacity();
@@ -405,7 +421,9 @@ bool InboundConnection::write(Turn& turn) {
   if (from.empty()) return true;
   if (std::exchange(marked_, channel_->priority) != channel_->priority)
     link_->stream().socket().mark(context_.dscp.of(marked_));
-  const std::size_t count = link_->write({&from, 1});
+  // Work that came with the hello is about to be acknowledged, and one packet will do for both.
+  const bool is_followed = welcomes && link_->keeps_unread_bytes();
+  const std::size_t count = link_->write({&from, 1}, {.is_followed = is_followed});
   turn.bytes += count;
   blocked_ = count < from.size();
   // A peer that reads is served however little room there is. One that does not loses this lane.

@@ -40,7 +40,8 @@ class InboundConnection final : public Connection {
   struct HelloFrame {
     std::array<std::byte, protocol::wire::kHelloFrameBytes> bytes{};
     std::size_t received_bytes = 0;
-    bool put_off = false;  ///< It has been answered, and will never have a channel.
+    protocol::SessionId reserved{};  ///< A hello that names it has work behind it.
+    bool put_off = false;            ///< It has been answered, and will never have a channel.
   };
   enum class Step : std::uint8_t { nothing, some, all, unwanted };
 
@@ -57,6 +58,7 @@ class InboundConnection final : public Connection {
   [[nodiscard]] bool put_off(protocol::wire::Welcome welcome);
   [[nodiscard]] bool awaits_hangup();
   void find_session(const protocol::wire::Hello& hello);
+  [[nodiscard]] bool is_recalled(const protocol::wire::Hello& hello) const;
   void attach(const protocol::wire::Hello& hello);
   void end_as_stranger();
   [[nodiscard]] bool must_bring_news();

@@ -20,14 +20,14 @@ constexpr std::size_t kEntriesBytes = 1 << 10;
 
 }  // namespace
 
-Session::Session(Context& context, protocol::SessionId id, const SocketAddress& peer,
-                 const SocketAddress& source)
+Session::Session(Context& context, protocol::SessionId id, std::uint64_t number,
+                 const SocketAddress& peer, const SocketAddress& source)
     : context_(context),
       id_(id),
       peer_(peer),
       regions_(*context.regions, this),
       staging_(*context.staging, peer, source.ip),
-      calls_(*context.services, *context.notifications, id),
+      calls_(*context.services, *context.notifications, number),
       target_({context.incarnation, regions_, staging_, *this, calls_, *this}, id, context.tuning),
       health_(context.news, context.ports.states()->ports, peer) {}
 
@@ -163,6 +163,7 @@ void Session::collect_debt(const lanes::PublicKey& node, const protocol::wire::H
     return session->collected_ >= hello.cutoff;
   };
   if (has_collected(this)) return;
+  context_.roster.session_ids().recall_reservations(OriginId{.node = node}.group());
   const auto sessions = context_.roster.sessions_of(node);
   if (std::ranges::none_of(sessions, has_collected)) {
     if (debt_waits_since_.load() == kNever) debt_waits_since_ = clock_now();
@@ -218,7 +219,7 @@ Session::Figures Session::describe() const {
   bool is_locked = lock_unless_stuck();
   while (!is_locked && !has_long_been_stuck())
     is_locked = mutex_.try_lock_for(kLongestWait) || lock_unless_stuck();
-  Described now{.snapshot = {.id = raw(id_), .peer = peer_}};
+  Described now{.snapshot = {.id = calls_.session(), .peer = peer_}};
   if (!is_locked) {
     const std::lock_guard lock(context_.roster.described_mutex());
     if (described_) now = *described_;

@@ -69,10 +69,12 @@ class Session final : public std::enable_shared_from_this<Session>,
     Unwinding unwinding_;
   };
 
-  Session(Context& context, protocol::SessionId id, const SocketAddress& peer,
+  /// Its origin may have chosen the `id`. The `number` is ours, and no other session has it.
+  Session(Context& context, protocol::SessionId id, std::uint64_t number, const SocketAddress& peer,
           const SocketAddress& source);
   ~Session() { context_.roster.departed_bytes() -= departed_bytes_; }
 
+  [[nodiscard]] protocol::SessionId id() const { return id_; }
   /// Zero while it has a connection.
   [[nodiscard]] std::size_t departed_bytes() const { return departed_bytes_; }
   [[nodiscard]] const StagingArea::Host& source() const { return staging_.host(); }

@@ -51,6 +51,9 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
     /// A node has admitted a dial. If it is taken for the peer, its lanes are followed.
     [[nodiscard]] bool meet(const protocol::OriginChannel& channel,
                             const lanes::Answerer& answerer) const;
+    /// As the Origin's, ahead of that, if meet() is sure to take that process for the peer.
+    void greet_with_work(protocol::OriginChannel& channel, protocol::Incarnation who,
+                         const protocol::wire::Preview& preview, Instant now) const;
     /// As PeerIdentity's.
     void note_refusal(protocol::LaneId lane) const;
     /// Pairs the peer's lanes with our ports as they are now.

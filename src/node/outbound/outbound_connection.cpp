@@ -71,6 +71,7 @@ OutboundConnection::Step OutboundConnection::write(Turn& turn, MutableBytes& for
     const Instant now = clock_now();
     if (const auto wait = waited(now); wait != channel_.own_wait) channel_.own_wait = wait;
     if (link_->take_release()) channel_.excuse_lag(now);
+    if (channel_.state == protocol::OriginChannel::State::dialling) greet_with_work(origin, now);
     if (link_->may_write()) slices = origin->begin_write(channel_, now);
     if (channel_.route != 0) rate = origin->rate(channel_);
     sound_ = channel_.is_up() && !channel_.is_suspect();

@@ -46,6 +46,7 @@ class OutboundConnection final : public Connection {
   [[nodiscard]] bool dial();
   void knock_at_fallbacks();
   [[nodiscard]] bool has_a_sure_sibling(const PortStates& own, const ports::Port& port);
+  void greet_with_work(const Outbound::Access& origin, Instant now);
   [[nodiscard]] bool meet(const lanes::Answerer& answerer);
   [[nodiscard]] bool has_moved(const Outbound::Access& origin) const;
 

@@ -1,6 +1,7 @@
 // How an outbound connection is established: a descriptor, a dial, and who answers it.
 #include <sys/epoll.h>
 
+#include <bit>
 #include <utility>
 
 #include "node/movers/mover_driver.hpp"
@@ -121,6 +122,7 @@ bool OutboundConnection::dial() {
                 context_.faults, path, sought);
   offer_rdma();
   offer_movers(dialled_);
+  link_->offer_early_proof();
   link_->gather_writes();
   link_->service();
   return true;
@@ -182,6 +184,14 @@ bool OutboundConnection::has_a_sure_sibling(const PortStates& own, const ports::
     if (!ports::depart(other, own.ports, own.host, dialled_).on_trial) return true;
   }
   return false;
+}
+
+// A mover is adopted only with the verdict, and the work may be its to carry.
+void OutboundConnection::greet_with_work(const Outbound::Access& origin, Instant now) {
+  const auto proved = link_->proved();
+  if (!proved || (link_->features() & lanes::kMovers) != 0) return;
+  origin.greet_with_work(channel_, protocol::Incarnation{proved->incarnation},
+                         std::bit_cast<protocol::wire::Preview>(proved->preview), now);
 }
 
 // Only now may it be known which of whose lanes this is. False if it is not the peer's.

@@ -1,6 +1,8 @@
 // Whom an endpoint wants, who may answer it, and at which lanes.
 #include <fmt/format.h>
 
+#include <tuple>
+
 #include "node/outbound/outbound.hpp"
 
 namespace stile::node {
@@ -206,6 +208,20 @@ bool Outbound::Access::meet(const protocol::OriginChannel& channel,
                       : fmt::format("another node, {}, answers at this port", other));
   if (verdict == Verdict::replaced) outbound_.origin_.handle_replaced();
   return false;
+}
+
+// A handle's owner is accepted however it matches. It is pinned now, since the verdict may be lost.
+void Outbound::Access::greet_with_work(protocol::OriginChannel& channel, protocol::Incarnation who,
+                                       const protocol::wire::Preview& preview, Instant now) const {
+  const protocol::Incarnation pin = outbound_.identity_.pin();
+  const bool is_typed =
+      pin == protocol::Incarnation::unknown && peer_lanes().claim() == lanes::kNoName;
+  // A lone lane has yet to be told its number, by which faults and counts go.
+  if ((who != pin && !is_typed) || peer_lanes().awaits_lanes()) return;
+  PeerIdentity::Situation situation = outbound_.situation();
+  situation.dialled_at = channel.dial.began_at();
+  if (outbound_.origin_.greet_with_work(channel, who, preview, now))
+    std::ignore = outbound_.identity_.judge(channel.lane, who, Match::none, situation);
 }
 
 void Outbound::Access::note_refusal(protocol::LaneId lane) const {
