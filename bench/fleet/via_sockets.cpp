@@ -1,7 +1,7 @@
 // The limit: a rank's trains over bare TCP, with no node and no thread but the rank's own. It dials
 // a peer's first lane for its first train, and keeps the connection. Nothing is signed, nothing is
-// sent again, and a silent peer is waited for. journal/a-fair-limit-for-the-fleet.md has what each
-// of its economies gains.
+// sent again, and a silent peer is waited for. journal/a-fair-limit-for-the-fleet.md has the
+// reasons for its economies.
 #include <sys/epoll.h>
 #include <sys/timerfd.h>
 #include <unistd.h>
