@@ -25,12 +25,12 @@ The budget for repeats and the first window should have followed the watch, one 
 ## The third
 
 It began from the second's code, with one author for the protocol and the simulator. Another, who had written none of it, [read the tests that it had changed, and repeated the timed ones](the-search-on-real-processes.md).
+The worst regression, in which [a transfer missed a lane](bugs/transfer-misses-a-late-fallback.md) that returned just before its deadline, was fixed then.
 
 ## What was left open
 
 [Known issues](../docs/known-issues.md) has today's list, with tests. These came with the change:
 
-- [A transfer can miss a lane](bugs/transfer-misses-a-late-fallback.md) that returns in the last half second of its deadline.
 - A path that passes [datagrams and handshakes but no data](bugs/handshakes-alone-put-off-a-crowds-failure.md), or [only datagrams](bugs/datagrams-alone-put-off-a-failure.md) and is long or lossy, is reported after up to 30 s.
 - [A first contact takes 250 to 500 ms](bugs/first-contact-without-its-fallback-is-slow.md) if its lane and the fallback are both dead.
 - While a node's work crawls on a full link, [a lane that dies behind a queue](bugs/slow-peer-keeps-work-on-anothers-dead-lane.md) can keep its work for 8 s.

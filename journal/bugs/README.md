@@ -1,13 +1,12 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 34 are open, 102 fixed in part and 804 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 33 are open, 103 fixed in part and 811 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
 - [A long or lossy path that passes only datagrams gives `peer_failed` late](datagrams-alone-put-off-a-failure.md)
 - [On a full thread, a path that passes only handshakes gives `peer_failed` late](handshakes-alone-put-off-a-crowds-failure.md)
-- [A transfer fails at its deadline, though its fallback has just come back](transfer-misses-a-late-fallback.md)
 - [Hundreds of nodes with a contact or two each can still keep a link jammed](lone-contacts-overflow-a-link.md)
 - [A first contact takes 250 to 500 ms if its lane and the fallback are both dead](first-contact-without-its-fallback-is-slow.md)
 - [Without datagrams, a first contact can miss a peer that is back before the deadline](far-first-contact-without-datagrams-misses-a-return.md)
@@ -42,6 +41,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [A polled drain succeeded under a latecomer's blocks](polled-drain-forgets-a-latecomer.md)
 - [A slow peer kept a sound peer's work on a dead lane for 8 s](slow-peer-keeps-work-on-anothers-dead-lane.md)
 - [A queue of 100 ms or less sets no limit, however much it loses](short-queue-sets-no-limit.md)
 - [Without datagrams, an overload fails held work for living peers](overload-without-datagrams-fails-held-work.md)
@@ -149,6 +149,13 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
+- [Two verdicts behind a queue came just over 250 ms late](verdicts-behind-a-queue-come-late.md)
+- [A transfer fails at its deadline, though its fallback has just come back](transfer-misses-a-late-fallback.md)
+- [Behind a queue, a living peer that answers no datagram fails with two sound lanes](old-rank-beside-a-new-one-fails.md)
+- [A serialized list outlived its buffer, in a pool that was registered later](nixl-list-outlives-its-buffer-in-a-later-pool.md)
+- [A short cut fails living peers behind a queue that has not been seen to overflow](cut-behind-an-unproved-queue-fails-work.md)
+- [A cancelled push with no pages hid a restart](cancelled-push-hides-a-restart.md)
+- [Clients that were busy until they exited kept a drain from ending](busy-clients-keep-a-drain-from-ending.md)
 - [The watch could fail work after less than two seconds of silence](watch-fails-work-early.md)
 - [A stopped peer that was 100 ms away or more was reported after up to 2.8 s](stopped-far-peer-is-reported-late.md)
 - [Small puts stayed in a window of 64 KiB for good](small-puts-stay-in-the-first-window.md)

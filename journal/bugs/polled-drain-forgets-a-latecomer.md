@@ -1,6 +1,6 @@
 # A polled drain succeeded under a latecomer's blocks
 
-**Status:** fixed for every sender that can be dialled.
+**Status:** fixed in part: for every sender that can be dialled.
 
 **Found by** an independent model that tried to break [a fix of drains](drain-takes-a-hang-up-for-an-end.md).
 
