@@ -11,7 +11,7 @@ class ASessionsLock : public testing::Test {
  protected:
   ASessionsLock() {
     context.staging = std::make_shared<StagingArea>();
-    session.emplace(context, protocol::SessionId{1}, SocketAddress(), SocketAddress());
+    session.emplace(context, protocol::SessionId{1}, 1, SocketAddress(), SocketAddress());
     const protocol::wire::Hello hello{.start = protocol::Sequence::first,
                                       .era = protocol::Era{1},
                                       .generation = protocol::Generation{1}};
