@@ -308,7 +308,8 @@ class Origin : public OriginState {
   // origin_write.cpp: what a connection writes next.
   void compose(OriginChannel& channel, Instant now);
   void compose_hello(OriginChannel& channel, Instant now);
-  [[nodiscard]] bool may_greet_with_work(const OriginChannel& channel, Incarnation process) const;
+  [[nodiscard]] bool may_greet_with_work(const OriginChannel& channel, Incarnation process,
+                                         Instant now) const;
 
   // origin_receive.cpp: what the target says. False means a malformed frame.
   [[nodiscard]] bool is_in_mid_flight(const OriginChannel& channel, Range gets) const;

@@ -124,18 +124,21 @@ void Origin::compose_hello(OriginChannel& channel, Instant now) {
 
 // Only an endpoint's first hello is sure to find no session, and so no earlier era to wait for.
 // Behind a queue, a contact that has sent no work can still go back into its node's line.
-bool Origin::may_greet_with_work(const OriginChannel& channel, Incarnation process) const {
-  return !has_said_hello_ && channel.state == OriginChannel::State::dialling &&
-         paths_.channels().size() == 1 && channel.lender == nullptr && !failure_ &&
-         !queue_.is_resetting() && process != Incarnation::unknown && process == owner_ &&
-         process == wanted() && debts_.statement(process).cutoff == 0 && grace_ == 0ns;
+// A target waits only so long for a hello, and a reservation that it has given up may be outlived.
+bool Origin::may_greet_with_work(const OriginChannel& channel, Incarnation process,
+                                 Instant now) const {
+  return now - channel.dial.began_at() < kPeerDeadline / 2 && !has_said_hello_ &&
+         channel.state == OriginChannel::State::dialling && paths_.channels().size() == 1 &&
+         channel.lender == nullptr && !failure_ && !queue_.is_resetting() &&
+         process != Incarnation::unknown && process == owner_ && process == wanted() &&
+         debts_.statement(process).cutoff == 0 && grace_ == 0ns;
 }
 
 // The channel still awaits its welcome, and gets no more work before that. So it sends one piece,
 // which no window or pacing delay would have refused.
 bool Origin::greet_with_work(OriginChannel& channel, Incarnation process,
                              const wire::Preview& preview, Instant now) {
-  if (!may_greet_with_work(channel, process) || preview.session == SessionId::unknown ||
+  if (!may_greet_with_work(channel, process, now) || preview.session == SessionId::unknown ||
       !LeaseGrantor::is_plausible(preview.clock))
     return false;
   const Range run = next_run();

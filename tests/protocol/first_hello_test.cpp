@@ -105,6 +105,15 @@ TEST_F(AFirstHello, TakesNoneToAProcessThatIsOwedADebt) {
   EXPECT_THAT(prove().bundles, IsEmpty());
 }
 
+TEST_F(AFirstHello, TakesNoneIfItsNodeWasStoppedSinceTheDial) {
+  add(1);
+  rig.send();
+  rig.now += 55s;
+  const Transcript sent = prove();
+  EXPECT_EQ(sent.hellos.at(0).session, SessionId::unknown);
+  EXPECT_THAT(sent.bundles, IsEmpty());
+}
+
 // The first may have begun a session under another number.
 TEST_F(AFirstHello, IsTheOnlyOneToTakeAny) {
   add(1);
