@@ -106,7 +106,8 @@ Status Agent::deregister_one(ByteRange range) {
 }
 
 // To the registrations between them and a pool that is about to end. An heir has no other pool, so
-// it never outlives its registration, and its end is that of its views.
+// it never outlives its registration, and its end is that of its views. Only one that has been
+// published is sure to stay so.
 void Agent::pass_on_views(const Registration& pool) {
   const auto is_view = [&](const Local& each) { return each.pool && each.pool->key == pool.key; };
   std::vector<Local*> views;
@@ -128,8 +129,8 @@ void Agent::pass_on_views(const Registration& pool) {
     const Registration& own = view->registration;
     const Registration* const heir = heirs.find_outermost(own.address, own.size_bytes);
     if (heir == nullptr || heir->key == own.key) continue;
-    if (local_.at({heir->address, heir->size_bytes}).registered_at <= view->published_at)
-      view->pool = *heir;
+    const Local& around = local_.at({heir->address, heir->size_bytes});
+    if (around.published_at != 0 && around.registered_at <= view->published_at) view->pool = *heir;
   }
 }
 
@@ -178,6 +179,8 @@ void Agent::publish_one(Local& local, const Coverage& all) {
   const Registration& own = local.registration;
   const Registration* const outermost = all.find_outermost(own.address, own.size_bytes);
   if (outermost->key == own.key) return;
+  // Or it could get a pool of its own later, and outlive its registration with its views.
+  publish_one(local_.at({outermost->address, outermost->size_bytes}), all);
   local.pool = *outermost;
   local.has_bond = local_.size() + displaced_.size() <= kMostOutliving;
 }

@@ -5,6 +5,7 @@
 #include <gtest/gtest.h>
 
 #include <latch>
+#include <random>
 #include <thread>
 
 namespace stile::nixl {
@@ -63,6 +64,37 @@ class NixlAgent : public testing::Test {
   Rank receiver{"receiver"};
   Backend& backend = sender.agent.backend();
 };
+
+// Registrations lie in one another and overlap, and peers learn of them at any time and either way.
+TEST_F(NixlAgent, LeavesNoKeyOpenOnceEverythingIsDeregistered) {
+  Agent& agent = receiver.agent;
+  ASSERT_TRUE(agent.deregister_memory({&receiver.range, 1}));
+  const std::uint64_t regions = receiver.node.snapshot().regions;
+  for (unsigned seed = 0; seed < 10'000; ++seed) {
+    std::mt19937 random(seed);
+    const auto some_range = [&] {
+      const auto [first, last] = std::minmax({random() % 5, random() % 5});
+      return ByteRange{receiver.range.offset + 64 * first, 64 * (last - first + 1)};
+    };
+    std::vector<ByteRange> held;
+    for (int step = 0; step < 16 || !held.empty(); ++step) {
+      const auto choice = step < 16 ? random() % 8 : 0;
+      if (choice < 2 && !held.empty()) {
+        std::swap(held[random() % held.size()], held.back());
+        ASSERT_TRUE(agent.deregister_memory({&held.back(), 1}));
+        held.pop_back();
+      } else if (choice < 6) {
+        ASSERT_TRUE(agent.register_memory({&held.emplace_back(some_range()), 1}));
+      } else if (Stamp stamp; choice == 6) {
+        const ByteRange range = some_range();
+        agent.stamp({&range, 1}, {&stamp, 1});
+      } else {
+        ASSERT_TRUE(agent.metadata());
+      }
+    }
+    ASSERT_EQ(receiver.node.snapshot().regions, regions) << "seed " << seed;
+  }
+}
 
 TEST_F(NixlAgent, RefusesAPeerThatListensOnAnotherHostsLoopback) {
   Metadata metadata = receiver.agent.backend().metadata().value();

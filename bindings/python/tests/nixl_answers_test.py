@@ -175,6 +175,21 @@ def test_a_serialized_list_does_not_outlast_its_buffer_in_a_later_pool(ranks, ha
     assert not receiver.pool.any()
 
 
+def test_a_serialized_page_ends_with_its_layer_and_a_pool_that_was_registered_again(ranks):
+    sender, receiver = ranks
+    layer = register_pages_1_and_2(receiver)
+    page = receiver.agent.register_memory([receiver.pages[1]], "DRAM")
+    receiver.agent.get_serialized_descs(receiver.agent.get_xfer_descs([receiver.pages[1]], "DRAM"))
+    receiver.agent.deregister_memory(receiver.registered)
+    receiver.agent.register_memory(receiver.registered)
+    sender.meet(receiver)
+    for each in (page, layer, receiver.registered):
+        receiver.agent.deregister_memory(each)
+    with pytest.raises(nixl.nixlBackendError, match="revoked"):
+        sender.move("WRITE", [1], [1])
+    assert not receiver.pool.any()
+
+
 def test_a_view_that_no_serialized_list_names_still_lasts_as_long_as_a_later_pool(ranks):
     sender, receiver = ranks
     receiver.agent.deregister_memory(receiver.registered)
