@@ -451,6 +451,22 @@ TEST_F(AMuteSender, ButNotIfItWasCutOff) {
   EXPECT_THAT(target.drain(500ms), FailsWith(Errc::try_again, "has not answered"));
 }
 
+// As if a firewall answered for it.
+TEST_F(Maintenance, ADrainWaitsForASenderThatSpokeWhileItsPortsRefusedThoughItHangsUp) {
+  const Inbox inbox = must(Inbox::open(target, {.slots = 1, .block_bytes = note.size()}));
+  Node sender =
+      must(Node::start({.lanes = {{.listen = "127.0.0.1:0", .advertise = "127.0.0.1:1"}}}));
+  Outbox outbox = must(Outbox::open(sender, target.address(), {.deadline = kPatience}));
+  must(must(outbox.send(note)).wait());
+  must(outbox.send(note));
+  await("it is known to live", [&] {
+    return target.drain(1s).error().message().ends_with(
+        "refuses connections, but has spoken since");
+  });
+  must(sender.inject({.action = FaultAction::kill}));
+  EXPECT_THAT(target.drain(4s), FailsWith(Errc::try_again, "127.0.0.1:1"));
+}
+
 TEST_F(Maintenance, AnEndpointThatKnowsADrainedNodeByItsPortRefusesNotifications) {
   Endpoint typed = origin.connect(Address{target.address().lanes});
   must(typed.notify(note, Tag{}));

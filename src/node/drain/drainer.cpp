@@ -17,6 +17,10 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr Duration kBetweenSteps = 20ms;
+/// A firewall may refuse for a moment.
+constexpr Duration kRefusedUntilGone = 2s;
+/// What a process had sent before it ended may arrive so long after its ports' refusals.
+constexpr Duration kLastWords = 250ms;
 constexpr const char* kSlowPage = "a peer's operation, which a slow page holds up";
 
 // In the order in which work moves, so that none is missed.
@@ -49,27 +53,29 @@ void check_on(Session& session) try {
 
 }  // namespace
 
-bool Drainer::Sender::is_done() const {
+bool Drainer::Sender::is_done(Instant now) const {
   if (answer == Answer::clear) return true;
   if (presence.is_connected) return false;
   if (is_replaced) return true;
+  if (is_behind_a_firewall && has_had_work) return presence.sessions == 0;
   const bool can_be_told = answer != Answer::unable && can_be_dialled;
   if (!presence.was_cut_off) {
     // If each of these got the slack below, clients that come and go would never let it end.
     const bool has_only_looked = (came_late || !can_be_told) && !has_had_work;
     if (has_only_looked && !has_answered) return true;
-    if ((has_only_looked || came_too_late) && (is_absent || !can_be_told)) return true;
+    if ((has_only_looked || came_too_late) && (is_absent() || !can_be_told)) return true;
   }
   if (!can_be_told) return presence.sessions == 0;
   // Its host may have gone since it hung up, as a container's does.
-  if (!is_absent) return presence.sessions == 0 && !presence.was_cut_off;
-  return has_failed;  // A firewall may refuse for a moment.
+  if (!is_absent()) return presence.sessions == 0 && !presence.was_cut_off;
+  return now - absent_since >= kRefusedUntilGone;
 }
 
 const char* Drainer::Sender::why_awaited() const {
   if (answer == Answer::busy) return "has work for this node";
+  if (is_behind_a_firewall) return "cannot be told: it refuses connections, but has spoken since";
   const bool can_be_told = answer != Answer::unable && can_be_dialled;
-  if (presence.is_connected && (!can_be_told || is_absent))
+  if (presence.is_connected && (!can_be_told || is_absent()))
     return "cannot be told, and is still connected";
   if (!can_be_told) return "cannot be told, and has sent work in the last minute";
   return "has not answered";
@@ -129,11 +135,12 @@ std::string Drainer::awaited_work(Node& node) {
   std::string first;
   for (auto& [process, sender] : senders_) {
     if (sender.endpoint) {
-      sender.is_absent = FailureReport::of(*sender.endpoint).is_mostly_absent;
+      const bool is_absent = FailureReport::of(*sender.endpoint).is_mostly_absent;
+      sender.absent_since = is_absent ? std::min(sender.absent_since, now) : kNever;
       const std::uint64_t met = sender.endpoint->peer_incarnation();
       sender.is_replaced |= met != 0 && met != process;
     }
-    if (sender.is_done()) {
+    if (sender.is_done(now)) {
       if (sender.is_asked) sender.endpoint.reset();
       continue;
     }
@@ -168,12 +175,13 @@ bool Drainer::survey(Node& node) {
                     .came_too_late = was_near_its_end_};
     Sender& sender = senders_.try_emplace(process, std::move(newcomer)).first->second;
     sender.has_had_work |= session->has_brought_work();
-    if (origin.connections > 0 && (sender.is_absent || sender.is_replaced)) check_on(*session);
+    if (origin.connections > 0 && (sender.is_absent() || sender.is_replaced)) check_on(*session);
     // It has drained and hung up, so to ask it would only take two seconds.
     if (origin.connections == 0 && commitments->finished.has(process))
       sender.answer = Answer::clear;
     Presence& presence = found[process];
     ++presence.sessions;
+    for (const auto& lane : origin.lanes) presence.received_bytes += lane.received_bytes;
     presence.is_connected |= origin.connections > 0;
     presence.was_cut_off |= session->was_cut_off();
   }
@@ -182,6 +190,8 @@ bool Drainer::survey(Node& node) {
     sender.has_lost_a_session |= context.roster.take_cut_off(sender.node);
     sender.has_lost_a_session &= !presence.is_connected;
     presence.was_cut_off |= sender.has_lost_a_session;
+    sender.is_behind_a_firewall |= presence.received_bytes > sender.presence.received_bytes &&
+                                   sender.absent_since <= clock_now() - kLastWords;
     sender.presence = presence;
   }
   return knows_all;
@@ -192,13 +202,13 @@ void Drainer::take_answers() {
     Sender& sender = senders_.at(done.tag);
     sender.is_asked = false;
     if (!sender.endpoint) continue;
-    sender.has_failed = !done.ok();
     const auto status = static_cast<Errc>(done.value);
     sender.answer = !done.ok()                  ? Answer::none
                     : status == Errc::ok        ? Answer::clear
                     : status == Errc::try_again ? Answer::busy
                                                 : Answer::unable;
     sender.has_answered |= done.ok();
+    sender.is_behind_a_firewall &= !done.ok();
   }
 }
 

@@ -41,6 +41,7 @@ class Drainer {
   /// What the sessions of one process show.
   struct Presence {
     std::size_t sessions = 0;
+    std::uint64_t received_bytes = 0;
     bool is_connected = false;
     bool was_cut_off = false;  ///< A session's last connection ended, and not by its doing.
   };
@@ -59,14 +60,15 @@ class Drainer {
     std::optional<Endpoint> endpoint{};
     Answer answer = Answer::none;
     bool is_asked = false;
-    bool has_answered = false;  ///< So it can be asked, and its silence is no firewall's.
-    bool has_failed = false;
-    bool has_had_work = false;        ///< More than lookups and pings.
-    bool has_lost_a_session = false;  ///< One was cut off and forgotten, since it was last here.
-    bool is_absent = false;           ///< Its lanes refuse, or lead to another process.
-    bool is_replaced = false;         ///< A reset has gone on to its successor.
+    bool has_answered = false;          ///< So it can be asked, and its silence is no firewall's.
+    bool has_had_work = false;          ///< More than lookups and pings.
+    bool has_lost_a_session = false;    ///< One was cut off and forgotten, since it was last here.
+    Instant absent_since = kNever;      ///< Its lanes refuse, or lead to another process.
+    bool is_behind_a_firewall = false;  ///< It has spoken while they did.
+    bool is_replaced = false;           ///< A reset has gone on to its successor.
 
-    [[nodiscard]] bool is_done() const;
+    [[nodiscard]] bool is_absent() const { return absent_since != kNever; }
+    [[nodiscard]] bool is_done(Instant now) const;
     [[nodiscard]] const char* why_awaited() const;
   };
 
