@@ -502,7 +502,7 @@ void IoThread::spare_wakeups(Instant now) {
     if (const Instant at = task.put_off_timer(task.timer_); at > task.timer_) {
       drop_timer(task);
       add_timer(task, at);
-    } else if (is_time_to_trim(task.timer_, now) && task.trims_at(task.timer_)) {
+    } else if (may_trim(task, now)) {
       drop_timer(task);
       make_ready(task);
     } else {
@@ -511,9 +511,14 @@ void IoThread::spare_wakeups(Instant now) {
   }
 }
 
+bool IoThread::may_trim(Task& task, Instant now) {
+  return !task.away_ && is_time_to_trim(task.timer_, now) && task.trims_at(task.timer_);
+}
+
 void IoThread::expire_timers(Instant now) {
-  while (!timers_.empty() && timers_.begin()->timer_ <= now) {
+  for (bool any = false; !timers_.empty(); any = true) {
     Task& task = *timers_.begin();
+    if (task.timer_ > now && !(any && may_trim(task, now))) return;
     drop_timer(task);
     make_ready(task);
   }

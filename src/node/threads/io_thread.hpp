@@ -123,6 +123,7 @@ class IoThread {
   void add_timer(Task& task, Instant at);
   void drop_timer(Task& task);
   void spare_wakeups(Instant now);
+  [[nodiscard]] static bool may_trim(Task& task, Instant now);
   void expire_timers(Instant now);
   void set_clock(bool exactly);
 

@@ -21,15 +21,14 @@ inline Instant clock_now() {
   return std::chrono::steady_clock::now();
 }
 
-/// By when buffers that were last used `now` are to be given back. It is rounded, so that one
-/// wakeup serves many.
+/// By when buffers that were last used `now` are to be given back. A coarser rounding would wake all
+/// of a machine's nodes at once.
 inline Instant trim_time(Instant now) {
-  using Eighths = std::chrono::duration<std::int64_t, std::ratio<1, 8>>;
-  return std::chrono::floor<Eighths>(now) + std::chrono::seconds(1);
+  return std::chrono::floor<std::chrono::milliseconds>(now) + std::chrono::seconds(1);
 }
-/// That may be done a little sooner, by a thread that is awake anyway.
+/// That may be done a little sooner, by a thread that is awake anyway. So one wakeup serves many.
 inline bool is_time_to_trim(Instant by, Instant now) {
-  return now + std::chrono::milliseconds(125) >= by;
+  return now + std::chrono::milliseconds(250) >= by;
 }
 
 /// Ends a run that would have had to wait for a thread that stands still, as in a slow page fault.
