@@ -201,7 +201,11 @@ bool Origin::handle_welcome(OriginChannel& channel, const wire::Frame& frame, In
   room_.opening_bytes = welcome->opening_bytes;
   paths_[channel].pacer.set_pacing_delay(1ms * welcome->pacing_delay_ms);
   const bool completes_reset = queue_.is_resetting();
-  if (completes_reset) acknowledge_reset(now);
+  if (completes_reset) {
+    // Its dial may have stood in for its siblings', and no answer need follow.
+    watched_.note_proof(channel.lane, Incarnation::unknown, channel.dial.greeted_at());
+    acknowledge_reset(now);
+  }
   const bool busy = welcome->verdict == wire::Verdict::welcome_but_busy;
   // The connection that this one replaces may have been stuck behind a frame that
   // the target had no room for. So fall back on the flush, which needs none.

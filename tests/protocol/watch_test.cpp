@@ -214,6 +214,26 @@ TEST_F(SharedWatch, AsksADeadPeerNoMoreForAHundredEndpointsThanForOne) {
   for (const auto& [issued_at, failed_at] : spans) EXPECT_LE(failed_at - issued_at, kVerdict + 1ms);
 }
 
+TEST_F(SharedWatch, LetsEveryResetFindTheOneLaneThatWorksThoughNoDatagramPasses) {
+  for (int count = 0; count < 16; ++count) {
+    OriginRig& rig = rigs.emplace_back(small_pieces(), &watch);
+    rig.dials_every_lane = rig.challenged = false;
+    rig.now = now;
+    rig.origin.reset(Tag{1});
+    rig.send();
+    spans.emplace_back(now, kNever);
+  }
+  for (const Instant until = now + 1s; now < until; wait(1ms)) {
+    for (OriginRig& rig : rigs) {
+      OriginEnd& end = rig.ends.back();
+      if (end.lane != 3 || end.is_closed() || std::exchange(end.challenged, true)) continue;
+      rig.run(&end);
+      rig.tell(end, forge::welcome());
+    }
+  }
+  for (OriginRig& rig : rigs) EXPECT_THAT(rig.succeeded(), ElementsAre(1));
+}
+
 TEST_F(SharedWatch, FailsHeldWorkTwoSecondsAfterItsIssueThoughNoneHasAPlace) {
   for (int count = 0; count < 60; ++count) {
     issue(/*is_held=*/true);

@@ -200,6 +200,13 @@ void Watch::Member::note_proof(LaneId lane, Incarnation process, Instant asked_a
   const unsigned at = trade(raw(lane));
   if (asked_at < last + kGrain || at >= watch.lanes_.size()) return;
   const std::lock_guard lock(watch.mutex_);
+  // A welcome alone is a sign to those who want no process yet, and earns the rest a dial. It must
+  // not take the place of a sign that they have yet to see.
+  if (process == Incarnation::unknown) {
+    if (asked_at < watch.lanes_[at].by_tcp.asked_at + 2 * kLapse) return;
+    watch.lanes_[at].by_tcp = {process, asked_at};
+    return watch.wake_searchers();
+  }
   if (asked_at <= watch.lanes_[at].by_tcp.asked_at) return;
   watch.lanes_[at].by_tcp = {process, asked_at};
   watch.proved_at_.store(asked_at, std::memory_order_relaxed);
