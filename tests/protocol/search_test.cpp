@@ -71,6 +71,21 @@ TEST(AFirstContactBehindAQueue, HasALastCallThoughItsMachineAnswersOthers) {
   for (unsigned lane = 0; lane < 4; ++lane) EXPECT_GE(rig.dials(lane), 1U) << lane;
 }
 
+// A node that makes few trips has to assume that any queue is full.
+TEST(AFirstContactOnADeadLane, IsOnAnotherWithinASecondBehindAQueueThatLosesNothing) {
+  using Of = QuestionBudget::Trip::Of;
+  FirstContact rig;
+  rig.own_budget.note_trip({}, {Of::fabric_connect, 0, 100us}, rig.now);
+  rig.own_budget.note_trip({}, {Of::fabric_connect, 0, 50ms}, rig.now);
+  rig.answer_datagrams(rig.all_but_the_first(), 50ms);
+  rig.begin();
+  rig.advance(500ms);
+  EXPECT_GE(rig.questions, 2U) << "or an outage from now on would pass for two seconds of silence";
+  rig.advance(500ms);
+  ASSERT_THAT(rig.ends, SizeIs(2));
+  EXPECT_NE(rig.ends.back().lane, rig.ends.front().lane);
+}
+
 TEST(AFirstContactOnADeadLane, IsNotHeldBackByAnothersQueue) {
   for (const unsigned slow : {0, 2}) {
     FirstContact rig;

@@ -118,9 +118,15 @@ Asked ask_since(Instant at, Lanes lanes, Watched& watched, const Watch::Member::
 }
 
 /// Those who wait leave a full link to those whose handshakes have begun. They come back out of
-/// step, and before the watch would have to ask again.
-Duration rest_for(const Watch::Member::View& view, std::uint8_t luck) {
-  return std::min(view.restraint, kLongestRestraint) * (256 + luck) / 540;
+/// step, and before the watch would have to ask again. But until the queue is seen to lose packets,
+/// a lane that has lost both a step and a question is likelier dead.
+Duration rest_for(const Watch::Member::View& view, const OriginChannel* lost, Instant sent_at,
+                  int earned, std::uint8_t seed) {
+  const auto luck = static_cast<std::uint8_t>(seed * (2 * earned + 1));
+  const Duration rest = std::min(view.restraint, kLongestRestraint) * (256 + luck) / 540;
+  const bool seems_dead = !view.loses && earned == 0 && lost != nullptr &&
+                          (dark_lanes(view) & asked_since(sent_at, view))[raw(lost->lane)];
+  return seems_dead ? std::min(rest, kBetweenBlindDials) : rest;
 }
 
 }  // namespace
@@ -268,7 +274,8 @@ void Dialer::dial_first(Instant now) {
 Instant Dialer::dial_next(const Times& times) {
   const Instant now = times.now;
   const View view = watched_.has_joined() ? watched_.look(now) : View();
-  const Lanes dark = dark_lanes(view);
+  // A queue's losses make any lane look dark, and must earn no dials.
+  const Lanes dark = view.is_sparing ? Lanes() : dark_lanes(view);
   const auto is_turned_away = [&](const Path& lane) {
     return lane.gone || (!is_untried(lane) && (lane.redials.have_failed() || dark[index_of(lane)]));
   };
@@ -460,7 +467,7 @@ Instant Dialer::dial_earned(const Step& step, Lanes answered, const View& view, 
     due = std::max(due, std::clamp(may_recover_until(lane, longest_timeout(), now),
                                    since + kAskAgain, since + kTcpRecovery / 2));
   }
-  const Duration rest = rest_for(way, static_cast<std::uint8_t>(seed_ * (2 * search_->earned + 1)));
+  const Duration rest = rest_for(way, step.channel, step.at, search_->earned, seed_);
   due = std::max({due, search_->overtaken_at + rest, lane.redials.retry_at_});
   if (now < due || waits_for_its_node(lane)) return std::max(due, now + kUsualLag);
 

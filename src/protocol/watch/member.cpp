@@ -161,6 +161,7 @@ void Watch::Member::note_dial(LaneId lane, Instant now) {
   if (const unsigned at = trade(raw(lane)); at < watch_->lanes_.size())
     watch_->lanes_[at].tried_at = now;
   watch_->note_asking(now);
+  watch_->is_dialling_ = true;
 }
 
 void Watch::Member::note_connected(LaneId lane, bool is_fallback, Duration round_trip,
@@ -168,6 +169,7 @@ void Watch::Member::note_connected(LaneId lane, bool is_fallback, Duration round
   Watch& watch = *watch_;
   const std::lock_guard lock(watch.mutex_);
   watch.connected_in_ = round_trip;
+  watch.is_dialling_ = false;
   using Of = QuestionBudget::Trip::Of;
   const Of of = is_fallback ? Of::fallback_connect : Of::fabric_connect;
   watch.budget_.note_trip(watch.machine_, {of, trade(raw(lane)), round_trip}, now);

@@ -75,6 +75,7 @@ void Watch::note_asking(Instant at) {
 
 void Watch::note_sign(Instant asked_at) {
   signed_at_ = std::max(signed_at_, asked_at);
+  is_dialling_ = false;
   has_failed_ = follows_a_cut_ = false;
   unanswered_ = 0;
   if (owed_since_ > signed_at_) return;

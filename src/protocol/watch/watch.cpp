@@ -100,7 +100,7 @@ Watch::Lanes Watch::poll(Instant now, Duration worked) {
 void Watch::note_standing(const Member& member) {
   note_asking(member.standing_.asking_since);
   expected_queue_ = std::max(expected_queue_, member.standing_.queue);
-  has_held_work_ |= member.standing_.is_held;
+  if (member.standing_.is_held) has_held_work_ = true;
 }
 
 Watch::Pace Watch::find_pace(Instant now) {
@@ -141,7 +141,9 @@ Watch::Pace Watch::find_pace(Instant now) {
   presumed_since_ = pace.gap > kLapse ? known.silent_since : Instant{};
 
   // The scarcer questions are, the longer TCP has to show that none is needed.
-  const Duration longest = way_ == Way::full       ? kWaitForTcp
+  // But a dial that has got nowhere may be of a dead lane, and its two seconds are running.
+  const bool is_left_to_tcp = way_ == Way::full && (pace.loses || !is_dialling_);
+  const Duration longest = is_left_to_tcp          ? kWaitForTcp
                            : way_ == Way::doubtful ? std::min<Duration>(kStableAfter, pace.gap / 2)
                                                    : kShortestWait;
   pace.wait =

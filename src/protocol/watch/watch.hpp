@@ -177,9 +177,10 @@ class Watch {
   std::uint8_t unanswered_ = 0;  // Questions, or calls, since the last sign.
   Way way_ = Way::clear;
   bool has_failed_ = false;  // A member has had the verdict since the last sign.
-  bool has_held_work_ = false;
-  bool is_scarce_ = false;  // Not even work that is at work can be asked about in time.
-  bool was_cut_ = false;    // Its machine has been silent, since it last answered through a queue.
+  bool has_held_work_ : 1 = false;
+  bool is_dialling_ : 1 = false;  // Nothing has come back since the last dial.
+  bool is_scarce_ = false;        // Not even work that is at work can be asked about in time.
+  bool was_cut_ = false;  // Its machine has been silent, since it last answered through a queue.
   bool follows_a_cut_ = false;  // It has again, and this peer has yet to.
   bool is_unheard_ = false;     // Its machine answers through a queue, but never a datagram.
   bool awaits_budget_ = false;
@@ -268,7 +269,8 @@ class Watch::Member {
   void note_connected(LaneId lane, bool is_fallback, Duration round_trip, Instant now);
   /// Its peer's process has spoken in a handshake, in answer to what left then.
   void note_step(Instant asked_at);
-  /// That process has answered by TCP what was asked then. It seldom takes a lock.
+  /// That process has answered by TCP what was asked then. It seldom takes a lock. One that is
+  /// unknown has only welcomed a reset.
   void note_proof(LaneId lane, Incarnation process, Instant asked_at);
   /// So many bytes of its work have been settled. It takes no lock.
   void note_carried(std::size_t bytes);
