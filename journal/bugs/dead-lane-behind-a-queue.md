@@ -1,0 +1,25 @@
+# Behind a queue that loses nothing, one dead lane stalls or fails a light node's contacts
+
+**Status:** fixed where datagrams pass. It was never released.
+
+**Found by** an independent model that tested the new search on real processes.
+
+**How it showed.** Another program's TCP kept a queue of 50 ms, and one fabric lane was cut. A first contact that dialled that lane took 4.6 to 7 s. If the other lanes then had an outage of 0.8 to 1.2 s, 3 to 11 of 40 failed.
+
+**Cause.** A node that makes few trips assumes that any queue is full. So it asked no other lane for 1.4 s, while its two seconds ran, and then rested for up to 6 s before it dialled the lane that had answered.
+
+**Fix.** Until that queue is seen to lose packets, a dial that has not connected is asked about after 250 ms. If its own lane loses that question too, and another answers, the rest is 250 ms.
+
+**What failed.** The assumption is what ends a jam of many light nodes. These are 512 nodes at 80% of a link, after a cut, in `stile-fleet`:
+
+| | Seeds that fail | Seconds to catch up |
+|---|---|---|
+| Before | 0 of 6 | 11 |
+| No rest until a loss is seen | 4 of 6 | 29 |
+| A rest by the queue that was measured | 2 of 6 | 21 |
+| Asking after 250 ms about any step | 3 of 6 | 29 |
+| **As above** | 0 of 10 | 13 |
+
+**What is left.** To a peer that answers no datagram, such a contact takes 2 s, and an outage over its last call fails it.
+
+**Test.** `AFirstContactOnADeadLane.IsOnAnotherWithinASecond*`.
