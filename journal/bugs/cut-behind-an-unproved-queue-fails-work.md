@@ -11,5 +11,6 @@
 **Fix.** Behind any queue, a silence counts from the cut if the machine had gone on answering others. After a cut a verdict takes nineteen questions, until that peer has answered. None of 200 seeds fails.
 
 **What failed.** Counting from the cut without that condition made a lone peer's verdict 316 ms late, in seed 81 of `assault`.
+And counting so for a peer that had long been stopped made its verdicts 0.4 to 1.3 s late once its machine fell quiet, in `history.FirstContactsKeepTheirTwoSecondsAmongLatePeers`. On a full way that had been so before. The peer's own silence must now be recent too.
 
 **Test.** That one, and `sim.fleet.NorDoesTheBacklogThatFollowsIt`.

@@ -161,10 +161,11 @@ Instant Watch::tend_members(const Pace& pace, Instant now) {
     Instant start = start_of(member);
     // What was asked before an outage may have been just one packet, which the queue lost. One
     // that is not known to lose any is suspected only if the machine went on answering others.
+    // But a peer that had long been silent has been asked more than that.
     const bool may_be_lost =
         way_ == Way::full || (way_ == Way::queued && pace.heard_at - kLapse > start);
     if (may_be_lost && !pace.is_rationed && start < pace.cut_at &&
-        pace.cut_at <= start + pace.wait + kSignOfACut)
+        pace.cut_at <= std::min(start, owed_since_) + pace.wait + kSignOfACut)
       start = member.not_before_ = pace.cut_at;
     usable |= member.places();
     const bool is_owed = member.owed_since_ != kNever;
