@@ -20,5 +20,5 @@ Since [the new search](../the-new-search.md), the verdict waits 100 ms for its l
 
 **Cost.** That datagram, and an entry in the kernel's table of neighbours for each peer's fallback.
 
-**Test.** `Rails.TheFallbacksNeighbourIsKnownBeforeItIsEverDialled` in tests/ports/wiring_test.cpp, which fails without the fix.
+**Test.** `Rails.TheFallbacksNeighbourIsKnownBeforeItIsEverDialled` in tests/ports/wiring_test.cpp, which fails without the fix. The first contact is tests/scenes/first-contact-waits-for-its-neighbour.
 What is left is shown by tests/known/unknown-neighbour-outlasts-an-outage, which is expected to fail.

@@ -8,7 +8,7 @@ from time import sleep
 
 import slow_host
 import stile
-from rig import CONTROL, give_up, verdict
+from rig import CONTROL, not_judged, verdict
 
 BLOCK, PATIENCE = bytes(5 << 20), 60
 
@@ -64,8 +64,7 @@ figures = (
     f"{failed} of {len(outcomes)} blocks gave peer_failed,"
     f" while {others.count('ok')} of {len(others)} other requests to the same ranks succeeded"
 )
-if set(others) != {"ok"} or (not failed and set(outcomes) != {"ok"}):
-    give_up(f"other errors got in the way: {figures}")
-if not failed and not waiting:
-    give_up(f"the node held nothing: {figures}")
-verdict(failed, figures)
+broken = set(others + outcomes) != {"ok"}
+if not broken and not waiting:
+    not_judged(f"the node held nothing: {figures}")
+verdict(broken, figures)
