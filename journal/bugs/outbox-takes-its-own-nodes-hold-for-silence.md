@@ -13,4 +13,4 @@ On ea3e00eb that was so for all 20 blocks of 5 runs, and in neither of 2 control
 
 A reset that was slow, and not held, still counted. Now time counts only while the peer's watch has no sign of it, held or not. A reset that waits for long and then fails still has all that time counted, but by then the peer has been silent for two seconds.
 
-**Test.** `AScriptedOutbox.CountsTheTimeForWhichItsResetWaitsForALivingPeerOnlyIfThatThenFails` and `CountsWhatTheWatchCallsSilenceThoughItsResetIsHeld` in tests/inbox. The scene is tests/scenes/outbox-outlasts-its-own-nodes-hold, which fails on ea3e00eb. In about half of its runs the node holds nothing, and it is not judged.
+**Test.** `AScriptedOutbox.CountsTheTimeForWhichItsResetWaitsForALivingPeerOnlyIfThatThenFails` and `CountsWhatTheWatchCallsSilenceThoughItsResetIsHeld` in tests/inbox. The scene is tests/scenes/outbox-outlasts-its-own-nodes-hold, which fails on ea3e00eb. In most of its runs the node holds nothing, and it is not judged.
