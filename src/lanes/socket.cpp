@@ -4,8 +4,8 @@
 #include <fmt/format.h>
 #include <linux/sock_diag.h>
 #include <linux/sockios.h>
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/socket.h>
@@ -222,6 +222,12 @@ std::size_t Socket::backlog() const {
 
 std::chrono::microseconds Socket::round_trip() const {
   return std::chrono::microseconds(info_of(fd()).tcpi_rtt);
+}
+
+// With no measure, the kernel gives the largest number for this, and zero for the mean.
+std::chrono::microseconds Socket::least_round_trip() const {
+  const tcp_info info = info_of(fd());
+  return std::chrono::microseconds(std::min(info.tcpi_min_rtt, info.tcpi_rtt));
 }
 
 std::chrono::microseconds Socket::round_trip_deviation() const {

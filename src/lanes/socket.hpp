@@ -81,6 +81,8 @@ class Socket {
   [[nodiscard]] bool has_ended() const;
   /// As TCP has measured it.
   [[nodiscard]] std::chrono::microseconds round_trip() const;
+  /// The shortest of its measures. One can include TCP's wait to repeat a step of its handshake.
+  [[nodiscard]] std::chrono::microseconds least_round_trip() const;
   [[nodiscard]] std::chrono::microseconds round_trip_deviation() const;
   /// Since the peer's kernel last acknowledged anything. Nothing while it has no room for more.
   [[nodiscard]] std::optional<std::chrono::milliseconds> unacknowledged_for() const;

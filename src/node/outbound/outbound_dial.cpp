@@ -140,7 +140,7 @@ void OutboundConnection::note_connected() {
   const Duration took = now - channel_.dial.began_at();
   const lanes::Socket& socket = link_->stream().socket();
   // Our own thread's delay would pass for a queue on the way.
-  const Duration round_trip = took < protocol::kUsualLag ? took : socket.round_trip();
+  const Duration round_trip = took < protocol::kUsualLag ? took : socket.least_round_trip();
   if (leaves_the_machine()) origin.note_connected(dialled_, took, round_trip, now);
   // The kernel may have no measure of a dial that it had to repeat, or count the wait for that.
   constexpr Duration kTcpRedials = std::chrono::seconds(1);
