@@ -32,6 +32,7 @@ The first 1.5 to 5 s are free, and their copies stay in the targets' sockets. At
 Each endpoint has 20 kB/s there, TCP leaves connections silent for over 8 s, and a third to a half of the link is useful after 35 s. A few trains fail. Only fewer endpoints at once can cure that. tests/known/burst-of-gets-wastes-a-slow-link shows it.
 
 **Cost.** While a node crawls and is overdrawn, a lane that really dies behind a queue keeps its work for up to 8 s.
+A get whose reply comes after an outage of 1.5 s passes for a crawl too. In a trace of the saturated history that followed two outages of eight, and the budget refused for 4 s. No failover was seen to be slower.
 
 ## The first window
 

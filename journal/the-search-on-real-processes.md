@@ -66,3 +66,48 @@ Two required tests pull apart. `history.FirstContacts*` has a queue of 130 ms th
 - To let every endpoint ask in spite of signs cost the simulated link at twice its capacity 83% goodput, where 85% is required. It is now allowed only where the peer has carried work.
 
 **Connected endpoints at twice a link's rate get far less through than before:** about 1.1 of the capacity, against 2.6. Under the old search goodput rose after five seconds, probably as admission gathered their work into fewer packets. Now a third of the nodes set no limit within eight seconds, since they see too few of their dials lost. To stop earned dials, blind ones or routine questions changed nothing.
+[Later changes](the-new-search.md#connected-endpoints) brought that scene to 1.6 to 2.1.
+
+## A second reading of the changed tests
+
+An independent model that had written none of the change read its tests against the old ones. No checker of order, exactly-once, completion or late writes was touched.
+
+| On real sockets | Verdict |
+|---|---|
+| `AFinalFailureTimed.IsNotReportedBefore*` has a second write, and wants 500 ms for 20 | Stricter. The verdict comes 100 ms later, and so after the first write's lease. `NorDoesQuiescingEnd*` still has the lone write |
+| `Memory.AnIdlePeer*` and `VacatedSocketTimed.APeerThatHasGotItBack*` ping | As strict. A reset dials one lane, and without the ping the first would measure fewer |
+| The `kill` scenario opens its window first | As strict. It strands as many operations |
+| `AScriptedOutbox.CountsTheTime*` | As strict. A second test has the held reset |
+| `APeerThatRestartsTimed.IsNotCalledFailed*` has a new suite | The same limits. It has four cores for two, and is spared one check of UBSan's, like others that have no descriptors |
+| The scenes that became required | The same loads, and tighter limits. That of the cut-off machine lacked the bound on dials, and has it now. Four can end as not judged, but none did in its first 30 runs |
+| `killed-peers-leave-the-link-to-the-living`, which is new | Weaker than promise 6. It judges the median verdict, since the latest of a run has taken 2.26 s. That is [a known issue](bugs/dead-process-among-many-is-reported-late.md) |
+| `handshakes-alone-put-off-a-crowds-failure`, a known issue | It gave no verdict, since no endpoint failed within its five seconds. Mended |
+
+| On a simulated clock | Verdict |
+|---|---|
+| The verdict is at 2.1 s, in about 25 tests. The simulator allows 2.25 s with no handshake | Within the promise |
+| A lone connection's failover has 5 and 6 ms, for 2 and 3. Without datagrams, the fallback and the last dials come later | Weaker, and real costs. search_costs_test.cpp has the old bounds as known issues |
+| `AmongManyDeadPeers.EachLane*AtTheLastMoment` had lost its last moment | Restored |
+| A lost lane's redial at once is tested only after a report. A learnt lane that returns has 500 ms, where it had none | Weaker, with no known issue's twin. Not restored |
+| `Stuck`, `NewConnection` and `SendAhead` wait longer for a replacement | That only sets their scenes |
+| One descriptor tries each of sixteen lanes once, not thrice | Weaker, without datagrams. It is among the known issues |
+| A starved node waits 2.5 s, for 3.1 | Weaker, by the authors' account. `starved-receiver-keeps-its-senders` has only the receiver's side. Not restored |
+| An answered datagram restarts the simulator's two seconds | Weaker, and it hides two regressions: [handshakes alone](bugs/handshakes-alone-put-off-a-crowds-failure.md), and [datagrams alone](bugs/datagrams-alone-put-off-a-failure.md). Each has a known scene |
+| Without datagrams, work may stand still 1.5 s longer in the simulator, and a lane must stay sound to the end | Weaker. Two regressions lay there, [of resets](bugs/sibling-resets-miss-a-sound-lane.md) and [of first contacts](bugs/old-rank-beside-a-new-one-fails.md). Each has a required scene now |
+
+## Old known issues, run again
+
+On eight shared cores, beside other scenes.
+
+| | Old search | New |
+|---|---|---|
+| [A process for each sender](requiring-the-old-scenes.md#that-a-scene-holds-does-not-mean-that-its-bug-has-gone), one run each: failures of 300 first contacts | 1 | None |
+| Of 250 senders into 256 descriptors | 66 | None |
+| Of 180 senders, in three outages | 59 | 12 |
+| `scenario overload --link-packets 1500 --capacity 280 --load 5`: failures of 14,248; goodput | 0 to 3; 1.04, as recorded earlier | None in four runs; 0.85 to 0.92, at 2.15 dials each in one |
+| The same, `--warm --capacity 480 --load 2` | None in three runs; 0.74 to 0.78 | 3 to 6 in three runs; 0.25 to 0.48. With the later fixes, none in four; 0.43 to 0.71 |
+| `unknown-neighbour-outlasts-an-outage` | Shows | Holds, and is required. [A harder case](bugs/unused-fallback-waits-for-arp.md) is left |
+| `few-descriptors-outlast-an-outage` | 3 of 8, as recorded earlier | None of 7, which is too few to require it |
+| `broken-mtu-stops-gets`; `uneven-crowd-fails-more-at-30s`; `wrong-key-fails-late` | | 4, 3 and 6 of 7 |
+
+The jammed machines of a fleet were not run again.

@@ -1,10 +1,11 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 33 are open, 103 fixed in part and 815 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 34 are open, 103 fixed in part and 816 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
+- [Behind a short queue, a link at 80% barely catches up after a cut](short-queue-barely-catches-up.md)
 - [A long or lossy path that passes only datagrams gives `peer_failed` late](datagrams-alone-put-off-a-failure.md)
 - [On a full thread, a path that passes only handshakes gives `peer_failed` late](handshakes-alone-put-off-a-crowds-failure.md)
 - [Hundreds of nodes with a contact or two each can still keep a link jammed](lone-contacts-overflow-a-link.md)
@@ -149,6 +150,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
+- [Behind a queue that loses nothing, one dead lane stalls or fails a light node's contacts](dead-lane-behind-a-queue.md)
 - [After an outage, a dial that TCP had repeated passed for a queue of 890 ms](repeated-dial-passes-for-a-full-queue.md)
 - [Without datagrams, resets fail beside a lane that their siblings have found](sibling-resets-miss-a-sound-lane.md)
 - [A sender that was paused in a first contact got peer_restarted from a living peer](paused-first-contact-is-told-of-a-restart.md)
