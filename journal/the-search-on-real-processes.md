@@ -79,7 +79,7 @@ An independent model that had written none of the change read its tests against 
 | The `kill` scenario opens its window first | As strict. It strands as many operations |
 | `AScriptedOutbox.CountsTheTime*` | As strict. A second test has the held reset |
 | `APeerThatRestartsTimed.IsNotCalledFailed*` has a new suite | The same limits. It has four cores for two, and is spared one check of UBSan's, like others that have no descriptors |
-| The scenes that became required | The same loads, and tighter limits. That of the cut-off machine lacked the bound on dials, and has it now. Four can end as not judged, but none did in its first 30 runs |
+| The scenes that became required | The same loads, and tighter limits. That of the cut-off machine lacked the bound on dials, and has it now. Three can end as not judged, but none did in 30 runs |
 | `killed-peers-leave-the-link-to-the-living`, which is new | Weaker than promise 6. It judges the median verdict, since the latest of a run has taken 2.26 s. That is [a known issue](bugs/dead-process-among-many-is-reported-late.md) |
 | `handshakes-alone-put-off-a-crowds-failure`, a known issue | It gave no verdict, since no endpoint failed within its five seconds. Mended |
 
@@ -108,6 +108,6 @@ On eight shared cores, beside other scenes.
 | The same, `--warm --capacity 480 --load 2` | None in three runs; 0.74 to 0.78 | 3 to 6 in three runs; 0.25 to 0.48. With the later fixes, none in four; 0.43 to 0.71 |
 | `unknown-neighbour-outlasts-an-outage` | Shows | Holds, and is required. [A harder case](bugs/unused-fallback-waits-for-arp.md) is left |
 | `few-descriptors-outlast-an-outage` | 3 of 8, as recorded earlier | None of 7, which is too few to require it |
-| `broken-mtu-stops-gets`; `uneven-crowd-fails-more-at-30s`; `wrong-key-fails-late` | | 4, 3 and 6 of 7 |
+| `broken-mtu-stops-gets`; `uneven-crowd-fails-more-at-30s`; `wrong-key-fails-late` | | 5 of 7; 3 of 6; 6 of 6 |
 
 The jammed machines of a fleet were not run again.
