@@ -26,6 +26,7 @@ The budget for repeats and the first window should have followed the watch, one 
 
 It began from the second's code, with one author for the protocol and the simulator. Another, who had written none of it, [read the tests that it had changed, and repeated the timed ones](the-search-on-real-processes.md).
 The worst regression, in which [a transfer missed a lane](bugs/transfer-misses-a-late-fallback.md) that returned just before its deadline, was fixed then.
+A new independent model then found four more, all on light nodes beside a dead lane. Each is a required scene now.
 
 ## What was left open
 
@@ -36,7 +37,8 @@ The worst regression, in which [a transfer missed a lane](bugs/transfer-misses-a
 - While a node's work crawls on a full link, [a lane that dies behind a queue](bugs/slow-peer-keeps-work-on-anothers-dead-lane.md) can keep its work for 8 s.
 - A cold push of 1 MiB takes three to five more round trips, for its first window.
 - Without datagrams, as to a node of 0.4.0, a failover takes 250 ms to 1 s.
-- Connected endpoints at twice a link's packet rate [get less through](the-new-search.md#connected-endpoints).
+- Behind a queue, [a first contact on a dead lane](bugs/dead-lane-behind-a-queue.md) takes 2 s if the sound ones pass no datagrams, and can fail.
+- An overloaded link [gets less through](the-search-on-real-processes.md#old-known-issues-run-again).
 
 **Targets that were missed:** nodes that have never met a machine [still jam it](bugs/lone-contacts-overflow-a-link.md) from 65% of its packet rate. At 20 Mbit/s a burst of gets still wastes half of the link.
 It has not run on separate machines.

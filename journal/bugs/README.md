@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 34 are open, 103 fixed in part and 816 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 34 are open, 105 fixed in part and 814 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -42,6 +42,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [Behind a queue, a living peer that answers no datagram fails with two sound lanes](old-rank-beside-a-new-one-fails.md)
+- [Behind a queue that loses nothing, one dead lane stalls or fails a light node's contacts](dead-lane-behind-a-queue.md)
 - [A polled drain succeeded under a latecomer's blocks](polled-drain-forgets-a-latecomer.md)
 - [A slow peer kept a sound peer's work on a dead lane for 8 s](slow-peer-keeps-work-on-anothers-dead-lane.md)
 - [A queue of 100 ms or less sets no limit, however much it loses](short-queue-sets-no-limit.md)
@@ -150,14 +152,12 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
-- [Behind a queue that loses nothing, one dead lane stalls or fails a light node's contacts](dead-lane-behind-a-queue.md)
 - [After an outage, a dial that TCP had repeated passed for a queue of 890 ms](repeated-dial-passes-for-a-full-queue.md)
 - [Without datagrams, resets fail beside a lane that their siblings have found](sibling-resets-miss-a-sound-lane.md)
 - [A sender that was paused in a first contact got peer_restarted from a living peer](paused-first-contact-is-told-of-a-restart.md)
 - [A drain succeeded under the blocks of a sender whose firewall rejects](drain-takes-a-firewall-for-a-death.md)
 - [Two verdicts behind a queue came just over 250 ms late](verdicts-behind-a-queue-come-late.md)
 - [A transfer fails at its deadline, though its fallback has just come back](transfer-misses-a-late-fallback.md)
-- [Behind a queue, a living peer that answers no datagram fails with two sound lanes](old-rank-beside-a-new-one-fails.md)
 - [A serialized list outlived its buffer, in a pool that was registered later](nixl-list-outlives-its-buffer-in-a-later-pool.md)
 - [A short cut fails living peers behind a queue that has not been seen to overflow](cut-behind-an-unproved-queue-fails-work.md)
 - [A cancelled push with no pages hid a restart](cancelled-push-hides-a-restart.md)

@@ -1,6 +1,6 @@
 # Behind a queue that loses nothing, one dead lane stalls or fails a light node's contacts
 
-**Status:** fixed where datagrams pass. It was never released.
+**Status:** fixed in part: only where datagrams pass. It was never released.
 
 **Found by** an independent model that tested the new search on real processes.
 

@@ -1,6 +1,6 @@
 # Behind a queue, a living peer that answers no datagram fails with two sound lanes
 
-**Status:** fixed, unless the queue is seen to lose packets. It was never released.
+**Status:** fixed in part: not if the queue is seen to lose packets. It was never released.
 
 **Found by** an independent model that tested the new search on real processes.
 
