@@ -8,7 +8,7 @@
 
 **Cause.** A node that makes few trips assumes that any queue is full. So it asked no other lane for 1.4 s, while its two seconds ran, and then rested for up to 6 s before it dialled the lane that had answered.
 
-**Fix.** Until that queue is seen to lose packets, a dial that has not connected is asked about after 250 ms. If its own lane loses that question too, and another answers, the rest is 250 ms.
+**Fix.** Until that queue is seen to lose packets, a node with one peer waiting asks about a dial that has not connected after 250 ms, on its own lane first. If that question is lost too, and another lane answers, the rest is 250 ms. No contact then took 1.9 s, and none of 40 failed.
 
 **What failed.** The assumption is what ends a jam of many light nodes. These are 512 nodes at 80% of a link, after a cut, in `stile-fleet`:
 
@@ -18,8 +18,11 @@
 | No rest until a loss is seen | 4 of 6 | 29 |
 | A rest by the queue that was measured | 2 of 6 | 21 |
 | Asking after 250 ms about any step | 3 of 6 | 29 |
-| **As above** | 0 of 10 | 13 |
+| Asking its own lane and another together | 0 of 4 | 18 |
+| **As above** | 1 of 4, for one failed contact | 12 |
 
-**What is left.** To a peer that answers no datagram, such a contact takes 2 s, and an outage over its last call fails it.
+Asking early however many peers wait left 56% of a link to work at five times its capacity, where 85% is required.
+
+**What is left.** A node with several peers waiting still asks late. To a peer that answers no datagram, such a contact takes 2 s, and an outage over its last call fails it.
 
 **Test.** `AFirstContactOnADeadLane.IsOnAnotherWithinASecond*`.

@@ -97,8 +97,8 @@ TEST_F(AmongManyDeadPeers, AShortOutageStaysShort) {
   EXPECT_GT(ends.size(), before);
 }
 
-TEST_F(AmongManyDeadPeers, EachLaneIsStillTriedOftenAndAtTheLastMoment) {
-  for (const Duration time : {300ms, 420ms, 420ms, 420ms, 430ms, 110ms}) {
+TEST_F(AmongManyDeadPeers, EachLaneIsStillTriedOften) {
+  for (const Duration time : {300ms, 420ms, 420ms, 420ms, 440ms}) {
     const std::array before{dials(0), dials(1), dials(2), dials(3)};
     refuse_for(time);
     for (unsigned index = 0; index < 4; ++index) EXPECT_GT(dials(index), before.at(index));

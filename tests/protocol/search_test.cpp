@@ -75,7 +75,7 @@ TEST(AFirstContactBehindAQueue, HasALastCallThoughItsMachineAnswersOthers) {
 TEST(AFirstContactOnADeadLane, IsOnAnotherWithinASecondBehindAQueueThatLosesNothing) {
   using Of = QuestionBudget::Trip::Of;
   FirstContact rig;
-  rig.own_budget.note_trip({}, {Of::fabric_connect, 0, 100us}, rig.now);
+  rig.own_budget.note_trip({}, {Of::datagram, 0, 100us}, rig.now);
   rig.own_budget.note_trip({}, {Of::fabric_connect, 0, 50ms}, rig.now);
   rig.answer_datagrams(rig.all_but_the_first(), 50ms);
   rig.begin();

@@ -21,6 +21,8 @@ constexpr Duration kWaitForTcp = 1400ms;
 constexpr int kRoundTripsToWait = 3;
 /// A machine that is asked, and answers nobody for so long, is not just losing packets.
 constexpr Duration kSignOfACut = 500ms;
+/// That of a node which carries nothing and has one peer waiting, behind a full queue.
+constexpr Duration kLoneGap = 6s;
 constexpr int kLanesPerRound = 4;
 constexpr unsigned kMostInARoundTrip = 8;
 /// Behind a queue a verdict takes three such rounds,
@@ -142,7 +144,9 @@ Watch::Pace Watch::find_pace(Instant now) {
 
   // The scarcer questions are, the longer TCP has to show that none is needed.
   // But a dial that has got nowhere may be of a dead lane, and its two seconds are running.
-  const bool is_left_to_tcp = way_ == Way::full && (pace.loses || !is_dialling_);
+  // So that is asked about early, unless more of the node's peers are waiting than it can ask.
+  const bool is_left_to_tcp =
+      way_ == Way::full && (pace.loses || !is_dialling_ || pace.gap > kLoneGap);
   const Duration longest = is_left_to_tcp          ? kWaitForTcp
                            : way_ == Way::doubtful ? std::min<Duration>(kStableAfter, pace.gap / 2)
                                                    : kShortestWait;
@@ -200,7 +204,14 @@ Instant Watch::tend_members(const Pace& pace, Instant now) {
   if (now >= routine && pace.is_rationed && !budget_.allows(/*is_routine=*/true, now))
     routine = kNever;
   const Instant at = std::min(routine, std::max(needed, asked_at_ + interval(pace, usable)));
-  if (wanted_.none() && now >= at) wanted_[lane_in_turn(usable)] = true;
+  if (wanted_.none() && now >= at) {
+    // On a full way, only a lone dial's own lane can tell a lost packet from a dead lane.
+    const auto dialled = std::ranges::max_element(lanes_, {}, &Lane::tried_at);
+    const auto own = static_cast<std::size_t>(dialled - lanes_.begin());
+    const bool asks_own = way_ == Way::full && is_dialling_ && at_work_ <= 1 && usable[own] &&
+                          asked_at_ < dialled->tried_at;
+    wanted_[asks_own ? own : lane_in_turn(usable)] = true;
+  }
   if (wanted_.none()) return std::min(next, at);
 
   asked_at_ = now;
