@@ -14,6 +14,6 @@
 
 **Cost.** Such a sender holds a drain for 40 s after it has hung up, as the manual says. A drain that is polled with a limit of zero takes one more call to find a sender dead.
 
-**What is left.** One that is cut off before the drain has both met a refusal and heard from it again looks just like one that has died.
+**What is left.** One that is cut off before the drain has both met a refusal and heard from it again looks just like one that has died. [tests/known/drain-takes-a-firewall-for-a-death](../../tests/known/drain-takes-a-firewall-for-a-death) shows that, and is expected to fail.
 
 **Test.** tests/scenes/drain-waits-for-a-rejecting-sender; `Maintenance.ADrainWaitsForASenderThatSpokeWhileItsPortsRefusedThoughItHangsUp` in tests/operations.
