@@ -8,8 +8,10 @@
 
 **Cause.** One transfer carried the expected process, and it ended before anybody had answered. The feeder then took whoever answered for the process that the sender knew.
 
-**Fix.** A feeder keeps the process that the sender presumes apart from the one that has answered. Only a transfer that ends with `peer_restarted` or `peer_failed` changes it. While the two differ, the next transfer fails at once.
+**Fix.** A feeder keeps the process that the sender presumes apart from the one that has answered. Only a transfer that ends with `peer_restarted` or `peer_failed` changes it, or pages that reach another process by that address. While the two differ, the next transfer waits for a reset, and fails unless the presumed process answers.
+
+**What failed.** At first the feeder's presumption outranked later pages. An independent model showed that a sender which had the successor's handles was then told of the old restart, and missed the next.
 
 **Not chosen.** To forget the expected process at an answer, and not at submission, leaves the bug whenever that answer comes between the cancellation and the next push.
 
-**Test.** `ASenderThatGivesUp.*` in tests/transfers.
+**Test.** `ASenderThatGivesUp.*` and `ASenderOfPages.ExpectsTheirOwner*` in tests/transfers.

@@ -82,9 +82,9 @@ void Feeder::add(std::shared_ptr<Job> job, Instant now) noexcept {
   jobs_.push_back(added);
   ++jobs_by_priority_[index_of(added.priority)];
   follow_priorities();
-  if (state_ != State::sound || presumed_ == process_) return advance(added);
-  added.error = explain(Errc::peer_restarted);
-  finish(added);
+  // Either may be the later one, so only a greeting can tell whether the sender is wrong.
+  needs_reset_ |= state_ == State::sound && presumed_ != process_;
+  advance(added);
 }
 
 void Feeder::cancel(Job& job) noexcept {
@@ -246,7 +246,8 @@ void Feeder::report(Job& job) noexcept {
   if (pinned_ && job.is_by_port) {
     if (outcome == Errc::ok) std::ignore = shared_.last_answerers.note(peer(), process_);
     if (tells_of_a_loss) shared_.last_answerers.forget(peer(), process_);
-  } else if (!pinned_ && tells_of_a_loss && !job.is_barrier) {
+  } else if (tells_of_a_loss && !pinned_ && !job.is_barrier &&
+             (job.process == 0 || job.process == presumed_)) {
     presumed_ = state_ == State::sound ? process_ : 0;
   }
   // Any other outcome would let the caller take the pages for free.

@@ -92,12 +92,9 @@ class Feeder {
   [[nodiscard]] Instant deadline() const;
   /// Whether it has been of no use for so long that it can be destroyed.
   [[nodiscard]] bool has_lapsed(Instant now) const { return is_idle() && now >= deadline(); }
-  /// Whom the sender takes to be there, or 0. Only a transfer that reports its loss changes that.
+  /// Whom the sender takes to be there, or 0. Only a transfer's outcome changes that.
   [[nodiscard]] std::uint64_t presumed() const { return presumed_; }
-  /// Unless it presumes one already.
-  void presume(std::uint64_t process) noexcept {
-    if (presumed_ == 0) presumed_ = process;
-  }
+  void presume(std::uint64_t process) noexcept { presumed_ = process; }
   void put_off_lapse(Instant now) noexcept { used_at_ = now; }
   /// Unless a write is in doubt.
   void lapse_if_idle() noexcept;

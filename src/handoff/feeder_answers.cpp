@@ -131,7 +131,7 @@ void Feeder::handle_greeted(bool devices_are_quiet, Instant now) noexcept {
   needs_reset_ = false;
   const std::uint64_t answered = endpoint_.peer_incarnation();
   if (!pinned_) process_ = answered;
-  presume(answered);
+  if (presumed_ == 0) presumed_ = answered;
   state_ = process_ == answered ? State::sound : State::broken;
   writes_in_doubt_ = false;
   standing_ = {};

@@ -230,6 +230,24 @@ TEST_F(ASenderThatGivesUp, OrIfItAbandonsOneThatHadLeft) {
   expect_to_hear_once();
 }
 
+TEST_F(ASenderThatGivesUp, ButNotOnceItsPagesHaveReachedTheSuccessor) {
+  ASSERT_EQ(push(), Errc::ok);
+  restart_and_give_up(&Transfer::cancel);
+  region = must(peer->register_region(memory));
+  ASSERT_EQ(push(), Errc::ok);
+  EXPECT_EQ(notify(), Errc::ok);
+}
+
+TEST_F(ASenderOfPages, ExpectsTheirOwnerThoughItHasNotifiedAnEarlierProcess) {
+  ASSERT_EQ(notify(), Errc::ok);
+  restart();
+  region = must(peer->register_region(memory));
+  ASSERT_EQ(push(), Errc::ok);
+  EXPECT_EQ(notify(), Errc::ok);
+  restart();
+  EXPECT_EQ(notify(), Errc::peer_restarted);
+}
+
 TEST_F(ASenderOfPages, HearsOfNoneIfItHasTheSuccessorsHandles) {
   ASSERT_EQ(push(), Errc::ok);
   restart();
