@@ -12,8 +12,10 @@
 
 **Not chosen.** An answer could say whether the sender has work or is only settling. But a sender may be cut off before it is first asked, 0.4.0 would not say, and the clients of that other bug do have work.
 
-**Cost.** A client that has brought work or answered, and whose ports stay silent after it has exited, as behind a firewall that drops, holds a drain for 40 s whenever it came. A call with a limit of zero cannot succeed if it is the first to see a client that brought work, since that has to be dialled.
+**What failed.** At first every latecomer with silent ports was awaited for 40 s. An independent model that tried to break the fix showed that a health check from behind a firewall that drops then kept a drain from ever ending. So once one sender has been asked in vain for that long, others of its host count as senders that cannot be dialled (`AMuteSender.IsNotAwaitedNearTheEnd*`).
 
-**What is left.** A sender that listens only on another host's loopback cannot be asked, and its exit looks just like its giving up a silent connection. If it first connects when the drain waits only for latecomers that have hung up, it is let go once it hangs up. Otherwise a health check with default settings would keep every drain from ending. Beside such a check a drain takes 90 s, as it did. To tell the two apart takes a new frame.
+**Cost.** A client that has answered, and whose ports are silent after it has exited, holds a drain for 40 s whenever it came. So does the first of each host that never answers. A call with a limit of zero cannot succeed if it is the first to see a client that brought work, since that has to be dialled.
+
+**What is left.** A sender on such a host, or one that listens only on another host's loopback, cannot be asked, and its exit looks just like its giving up a silent connection. If it first connects when the drain waits only for latecomers that have hung up, it is let go once it hangs up. Otherwise a health check with default settings would keep every drain from ending. Beside such a check a drain takes 90 s, as it did. To tell the two apart takes a new frame.
 
 **Test.** tests/scenes/polled-drain-waits-for-a-latecomer; `ADrainNearItsEnd.WaitsFor*` and `AndFor*` in tests/operations. What is left is [tests/known/drain-lets-an-undialable-latecomer-go](../../tests/known/drain-lets-an-undialable-latecomer-go), which is expected to fail.

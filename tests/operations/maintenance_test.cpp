@@ -411,8 +411,9 @@ class AMuteSender : public Maintenance {
   }
 
   const lanes::Socket mute = must(lanes::Socket::listen(must(SocketAddress::parse("127.0.0.1:0"))));
-  std::optional<Node> sender = must(Node::start(
-      {.lanes = {{.listen = "127.0.0.1:0", .advertise = mute.local_address().to_string()}}}));
+  const Config hidden{
+      .lanes = {{.listen = "127.0.0.1:0", .advertise = mute.local_address().to_string()}}};
+  std::optional<Node> sender = must(Node::start(hidden));
   std::array<std::byte, 8> word{};
 };
 
@@ -449,6 +450,19 @@ TEST_F(AMuteSender, ButNotIfItWasCutOff) {
   cut_off(*sender);
   forget_its_sessions();
   EXPECT_THAT(target.drain(500ms), FailsWith(Errc::try_again, "has not answered"));
+}
+
+// Or a health check from behind a firewall would keep it from ever ending.
+TEST_F(AMuteSender, IsNotAwaitedNearTheEndIfAnotherOfItsHostHasBeenInVain) {
+  const auto get = [&](Endpoint& line) { return line.get(word, at, Tag{}); };
+  const auto failures = [&] { return target.snapshot().counters.peer_failures; };
+  EXPECT_EQ(code_of(target.drain(0s)), Errc::try_again);
+  hang_up_after(get);
+  await("a call has had no answer", [&] { return !target.drain(100ms) && failures() > 0; });
+  forget_its_sessions();
+  sender = must(Node::start(hidden));
+  hang_up_after(get);
+  EXPECT_THAT(target.drain(10s), Succeeds());
 }
 
 // As if a firewall answered for it.

@@ -53,7 +53,7 @@ void check_on(Session& session) try {
 
 }  // namespace
 
-bool Drainer::Sender::is_done(Instant now) const {
+bool Drainer::Sender::is_done(Instant now, bool is_host_mute) const {
   if (answer == Answer::clear) return true;
   if (presence.is_connected) return false;
   if (is_replaced) return true;
@@ -63,7 +63,8 @@ bool Drainer::Sender::is_done(Instant now) const {
     // If each of these got the slack below, clients that come and go would never let it end.
     const bool has_only_looked = (came_late || !can_be_told) && !has_had_work;
     if (has_only_looked && !has_answered) return true;
-    if ((has_only_looked || came_too_late) && (is_absent() || !can_be_told)) return true;
+    const bool will_not_answer = is_absent() || !can_be_told || (is_host_mute && !has_answered);
+    if ((has_only_looked || came_too_late) && will_not_answer) return true;
   }
   if (!can_be_told) return presence.sessions == 0;
   // Its host may have gone since it hung up, as a container's does.
@@ -140,7 +141,11 @@ std::string Drainer::awaited_work(Node& node) {
       const std::uint64_t met = sender.endpoint->peer_incarnation();
       sender.is_replaced |= met != 0 && met != process;
     }
-    if (sender.is_done(now)) {
+    const auto& host = sender.address.lanes.front().socket.ip;
+    if (sender.is_done(now, mute_hosts_.contains(host))) {
+      if (sender.has_been_silent && !sender.has_answered && !sender.is_absent() &&
+          !sender.is_replaced && sender.presence.sessions == 0)
+        mute_hosts_.insert(host);
       if (sender.is_asked) sender.endpoint.reset();
       continue;
     }
@@ -207,7 +212,7 @@ void Drainer::take_answers() {
                     : status == Errc::ok        ? Answer::clear
                     : status == Errc::try_again ? Answer::busy
                                                 : Answer::unable;
-    sender.has_answered |= done.ok();
+    (done.ok() ? sender.has_answered : sender.has_been_silent) = true;
     sender.is_behind_a_firewall &= !done.ok();
   }
 }

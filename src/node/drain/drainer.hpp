@@ -6,6 +6,7 @@
 #include <map>
 #include <mutex>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "lanes/key_pair.hpp"
@@ -60,6 +61,7 @@ class Drainer {
     std::optional<Endpoint> endpoint{};
     Answer answer = Answer::none;
     bool is_asked = false;
+    bool has_been_silent = false;
     bool has_answered = false;          ///< So it can be asked, and its silence is no firewall's.
     bool has_had_work = false;          ///< More than lookups and pings.
     bool has_lost_a_session = false;    ///< One was cut off and forgotten, since it was last here.
@@ -68,7 +70,7 @@ class Drainer {
     bool is_replaced = false;           ///< A reset has gone on to its successor.
 
     [[nodiscard]] bool is_absent() const { return absent_since != kNever; }
-    [[nodiscard]] bool is_done(Instant now) const;
+    [[nodiscard]] bool is_done(Instant now, bool is_host_mute) const;
     [[nodiscard]] const char* why_awaited() const;
   };
 
@@ -82,6 +84,8 @@ class Drainer {
   std::mutex mutex_;
   Instant began_at_ = kNever;
   bool was_near_its_end_ = false;
+  /// Each has had a sender that hung up, and was asked in vain until its sessions ended.
+  std::set<decltype(SocketAddress::ip)> mute_hosts_;
   std::shared_ptr<Completions> completions_;
   std::map<std::uint64_t, Sender> senders_;  // By process.
 };
