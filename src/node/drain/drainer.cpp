@@ -44,6 +44,19 @@ bool can_be_dialled(const Address& address, const Session& session) {
          });
 }
 
+// A lane of another host's may have an address that this one has too, as on loopback or a bridge.
+// Its refusals would be ours. If all are so, they may be ports that this host maps to a container.
+Address without_own_lanes(const Address& address, const Session& session, const Context& context) {
+  const auto states = context.ports.states();
+  const auto is_ours = [&](const SocketAddress& socket) {
+    return socket.is_loopback() || states->host.has(socket);
+  };
+  if (is_ours({.ip = session.source()})) return address;
+  Address rest = address;
+  std::erase_if(rest.lanes, [&](const LaneAddress& lane) { return is_ours(lane.socket); });
+  return rest.lanes.empty() ? address : rest;
+}
+
 // A process that has ended while a lane was down has left a connection here, until TCP asks.
 void check_on(Session& session) try {
   Session::Access(session).watch_origin(clock_now());
@@ -173,7 +186,7 @@ bool Drainer::survey(Node& node) {
     if (!address || address->lanes.empty()) continue;
     const std::uint64_t process = address->incarnation;
     const OriginSnapshot origin = session->describe().snapshot;
-    Sender newcomer{.address = *address,
+    Sender newcomer{.address = without_own_lanes(*address, *session, context),
                     .node = id.node,
                     .can_be_dialled = can_be_dialled(*address, *session),
                     .came_late = began_at_ != kNever,
