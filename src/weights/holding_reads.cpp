@@ -36,7 +36,9 @@ void Holding::take_reads(Instant now) {
   const std::optional<Source> source = member_->source();
   if (!reader_ || !source || source->era != reader_->source().era) return;
   const Layout& layout = request_.layout;
-  while (const std::optional<ByteRange> landed = reader_->poll()) {
+  // One at a time, so that its successor is on its way while the next is hashed.
+  if (const std::optional<ByteRange> landed = reader_->poll()) {
+    shared_.doorbell.ring();
     const Result<std::optional<std::size_t>> changed = find_changed_chunk(*landed);
     if (!changed) return fail_read(changed.error());
     if (const std::optional<std::size_t> chunk = *changed) {
