@@ -44,6 +44,6 @@ It costs much, since a sender's blocks are hashed one at a time, and by a core t
 | 2 MiB, by the same-host mover | 3,360 to 4,260 | 1,890 to 2,070 |
 | 4 KiB, by the lanes | 9,950 to 11,520 | 9,230 to 10,320 |
 
-Which of the two passes is the limit was not measured. To hash each piece as it lands would spread the first over the I/O threads. The other fixes since 0.4.0 left `stile-bench pair` within its ranges, in the same runs: fenced blocks, transfers, an inbox in the process, and small operations.
+The agent's pass [is the limit](hashing-from-memory.md#the-inbox). The other fixes since 0.4.0 left `stile-bench pair` within its ranges, in the same runs: fenced blocks, transfers, an inbox in the process, and small operations.
 
 The counts in the header had no check either. A checksum cannot cover words that several processes change, but the agent knows all of them except a block's state. So it keeps its own copy and [puts the file right](bugs/damaged-inbox-header-skips-blocks-in-silence.md), which costs no block. It does not restore a state: a program may have taken that block a moment before.

@@ -58,6 +58,6 @@ A later search did not bring it back, in 201 more episodes on three busy cores, 
 | A fetch of 1,000 bytes | 0.5 to 0.9 | 0.8 to 1.2 |
 | A fetch of 8 MiB, one of whose two seeds is dead | 180, before this change | 2,030 |
 
-Nearly all of it is the chunks' digests, which one thread took at under 7 GB/s here, and at 17 GB/s [on a quieter day](weights-that-change.md#cost). The questions add about 0.2 ms.
+Nearly all of it is the chunks' digests, which one thread took at under 7 GB/s here, and at 17 GB/s [on a quieter day](weights-that-change.md#cost). The questions add about 0.2 ms. Some of this has [been won back](hashing-from-memory.md#weights).
 
 Weights do not pass between this release and 0.4.0, which has no digests. A fetch from such seeds is refused at once, and one of 0.4.0 gives `not_found`.

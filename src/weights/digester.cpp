@@ -3,10 +3,12 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <atomic>
 #include <utility>
 
+#include "lanes/cold_checksum.hpp"
 #include "lanes/record.hpp"
-#include "os/page_faults.hpp"
+#include "weights/sharing.hpp"
 
 namespace stile::weights {
 namespace {
@@ -15,6 +17,26 @@ constexpr std::size_t kBuffers = 8;
 constexpr std::size_t kBufferBytes = 1 << 20;
 static_assert(kBufferBytes >= kChunkBytes);
 
+constexpr std::size_t kChunksInAShare = 4;
+/// A fetch's reads are shorter. It is no faster with helpers (journal/hashing-from-memory.md).
+constexpr std::uint64_t kBytesForAHelper = 16 << 20;
+constexpr std::uint64_t kMostHelpers = 3;
+
+/// With its tensor's index, its position and its bytes, until `visit` gives false.
+template <typename Visit>
+void for_each_piece(const Layout& layout, std::size_t first, std::size_t chunks,
+                    const Visit& visit) {
+  const std::uint64_t end = std::min((first + chunks) * kChunkBytes, layout.total_bytes());
+  for (std::uint64_t position = first * kChunkBytes; position < end;) {
+    const std::size_t index = layout.index_at(position);
+    const Layout::Tensor& tensor = layout.tensors()[index];
+    const Bytes rest = tensor.memory.subspan(position - tensor.position);
+    const Bytes piece = rest.first(std::min(rest.size(), kChunkBytes - position % kChunkBytes));
+    if (!visit(index, position, piece)) return;
+    position += piece.size();
+  }
+}
+
 }  // namespace
 
 Status Digester::digest(const Layout& layout, const Shelf& shelf, std::size_t first,
@@ -22,49 +44,61 @@ Status Digester::digest(const Layout& layout, const Shelf& shelf, std::size_t fi
   first_ = first;
   digests_ = digests;
   error_.reset();
-  is_memory_lost_ = false;
   std::ranges::fill(digests, 0);
+  std::uint64_t host_bytes = 0;
   try {
-    walk(layout, shelf);
-    submit();
+    host_bytes = copy_from_devices(layout, shelf);
   } catch (const std::bad_alloc&) {
     batch_.reset();
     await_copies();  // The tensors may be freed once this has returned.
     throw;
   }
   await_copies();
-  if (!error_) return {};
-  if (is_memory_lost_) return tl::unexpected(*error_);
+  if (!error_) return hash_on_host(layout, shelf, host_bytes);
   return fail(
       Errc::device_failed,
       fmt::format("a GPU's tensors could not be read to check them: {}", error_->message()));
 }
 
-void Digester::walk(const Layout& layout, const Shelf& shelf) {
-  const std::uint64_t end =
-      std::min((first_ + digests_.size()) * kChunkBytes, layout.total_bytes());
-  for (std::uint64_t position = first_ * kChunkBytes; position < end && !error_;) {
-    const std::size_t index = layout.index_at(position);
-    const Layout::Tensor& tensor = layout.tensors()[index];
-    const Bytes rest = tensor.memory.subspan(position - tensor.position);
-    const Bytes piece = rest.first(std::min(rest.size(), kChunkBytes - position % kChunkBytes));
+std::uint64_t Digester::copy_from_devices(const Layout& layout, const Shelf& shelf) {
+  std::uint64_t host_bytes = 0;
+  for_each_piece(layout, first_, digests_.size(), [&](auto index, auto position, Bytes piece) {
     if (const std::optional<int> device = shelf.device_of(index)) {
-      copy_out(*device, position, piece, position > tensor.position);
-    } else if (!os::try_access(piece, [&] { add(position, piece); })) {
-      is_memory_lost_ = true;
-      error_ = Error(Errc::invalid_argument,
-                     fmt::format("tensor '{}' cannot be read: its memory has been unmapped, or its "
-                                 "file is too short",
-                                 tensor.name));
+      copy_out(*device, position, piece, position > layout.tensors()[index].position);
+    } else {
+      host_bytes += piece.size();
     }
-    position += piece.size();
-  }
+    return !error_;
+  });
+  submit();
+  return host_bytes;
+}
+
+// No two threads have a chunk in common.
+Status Digester::hash_on_host(const Layout& layout, const Shelf& shelf, std::uint64_t host_bytes) {
+  std::atomic<const Layout::Tensor*> lost{nullptr};
+  const auto hash = [&](std::size_t index, std::uint64_t position, Bytes piece) {
+    if (shelf.device_of(index)) return true;
+    const std::optional<std::uint64_t> sum = lanes::cold_checksum(piece);
+    if (sum) add(position, *sum);
+    if (!sum) lost = &layout.tensors()[index];
+    return lost == nullptr;
+  };
+  const std::size_t shares = (digests_.size() + kChunksInAShare - 1) / kChunksInAShare;
+  share_out(shares, std::min(host_bytes / kBytesForAHelper, kMostHelpers), [&](std::size_t share) {
+    const std::size_t from = share * kChunksInAShare;
+    for_each_piece(layout, first_ + from, std::min(kChunksInAShare, digests_.size() - from), hash);
+  });
+  if (lost == nullptr) return {};
+  return fail(Errc::invalid_argument,
+              fmt::format("tensor '{}' cannot be read: its memory has been unmapped, or its file "
+                          "is too short",
+                          lost.load()->name));
 }
 
 // A sum, since copies end in any order. The odd factor tells apart pieces that have changed places.
-void Digester::add(std::uint64_t position, Bytes piece) {
-  digests_[position / kChunkBytes - first_] +=
-      lanes::checksum(piece) * (2 * (position % kChunkBytes) + 1);
+void Digester::add(std::uint64_t position, std::uint64_t checksum) {
+  digests_[position / kChunkBytes - first_] += checksum * (2 * (position % kChunkBytes) + 1);
 }
 
 void Digester::copy_out(int device, std::uint64_t position, Bytes piece, bool continues) {
@@ -138,7 +172,7 @@ void Digester::take_copies() {
       }
       Bytes bytes = ended->copy.buffer.bytes();
       for (const Piece& piece : entry.mapped()) {
-        add(piece.position, bytes.first(piece.size_bytes));
+        add(piece.position, lanes::checksum(bytes.first(piece.size_bytes)));
         bytes = bytes.subspan(piece.size_bytes);
       }
     }

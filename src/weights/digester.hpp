@@ -40,8 +40,11 @@ class Digester {
     std::size_t size_bytes = 0;
   };
 
-  void walk(const Layout& layout, const Shelf& shelf);
-  void add(std::uint64_t position, Bytes piece);
+  /// Gives how many of the bytes are the host's.
+  [[nodiscard]] std::uint64_t copy_from_devices(const Layout& layout, const Shelf& shelf);
+  [[nodiscard]] Status hash_on_host(const Layout& layout, const Shelf& shelf,
+                                    std::uint64_t host_bytes);
+  void add(std::uint64_t position, std::uint64_t checksum);
   void copy_out(int device, std::uint64_t position, Bytes piece, bool continues);
   void begin_batch(int device);
   void submit();
@@ -59,7 +62,6 @@ class Digester {
   std::optional<Batch> batch_;
   std::map<memory::CopyId, std::vector<Piece>> submitted_;
   std::optional<Error> error_;
-  bool is_memory_lost_ = false;
 };
 
 }  // namespace stile::weights

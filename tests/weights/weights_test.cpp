@@ -32,13 +32,25 @@ TEST_F(AFetch, FillsEveryRankOfAFleetThatBeganBeforeTheOffer) {
 
 TEST(AnOffer, OfAMappedFileThatHasBeenTruncatedIsRefused) {
   const os::File file(::memfd_create("checkpoint", MFD_CLOEXEC));
-  ASSERT_EQ(::ftruncate(file.get(), kMiB), 0);
-  void* const start = ::mmap(nullptr, kMiB, PROT_READ, MAP_SHARED, file.get(), 0);
-  ASSERT_EQ(::ftruncate(file.get(), kMiB / 2), 0);
-  const std::vector<OfferedTensor> tensors{{"head", {static_cast<std::byte*>(start), kMiB}}};
-  EXPECT_THAT(Rank().weights.offer("policy", tensors, 1),
-              FailsWith(Errc::invalid_argument, "tensor 'head' cannot be read"));
-  ::munmap(start, kMiB);
+  for (const std::size_t size : {kMiB, 64 * kMiB}) {  // Several threads hash the second.
+    ASSERT_EQ(::ftruncate(file.get(), static_cast<off_t>(size)), 0);
+    void* const start = ::mmap(nullptr, size, PROT_READ, MAP_SHARED, file.get(), 0);
+    ASSERT_EQ(::ftruncate(file.get(), static_cast<off_t>(size / 2)), 0);
+    const std::vector<OfferedTensor> tensors{{"head", {static_cast<std::byte*>(start), size}}};
+    EXPECT_THAT(Rank().weights.offer("policy", tensors, 1),
+                FailsWith(Errc::invalid_argument, "tensor 'head' cannot be read"));
+    ::munmap(start, size);
+  }
+}
+
+// A receiver hashes on one thread.
+TEST_F(AFetch, AgreesWithTheDigestsThatSeveralThreadsMadeOfALargeOffer) {
+  const Sizes sizes{{"a", 20 * kMiB + 1}, {"b", 70'000}, {"c", 13 * kMiB + 5}};
+  Rank from(1, sizes);
+  Rank to(0, sizes);
+  from.offer();
+  EXPECT_THAT(to.fetch(from).wait(), Succeeds());
+  EXPECT_TRUE(to.tensors == from.tensors);
 }
 
 TEST_F(AFetch, TakesThousandsOfTensorsThroughAShortQueue) {

@@ -12,6 +12,7 @@
 #include <tuple>
 
 #include "control/inbox/slots_layout.hpp"
+#include "lanes/cold_checksum.hpp"
 #include "lanes/record.hpp"
 #include "os/file.hpp"
 #include "os/page_faults.hpp"
@@ -117,9 +118,7 @@ Result<std::vector<Arrival>> SlotsFile::inherited() const {
 }
 
 std::optional<std::uint64_t> SlotsFile::checksum(Bytes block) const noexcept {
-  std::uint64_t sum = 0;
-  if (!os::try_access(region_.memory(), [&] { sum = lanes::checksum(block); })) return std::nullopt;
-  return sum;
+  return lanes::cold_checksum(block);
 }
 
 bool SlotsFile::describe(const Arrival& arrival, std::uint64_t ordinal) const {
