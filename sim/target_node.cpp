@@ -130,7 +130,7 @@ void TargetNode::cut_off(Instant until) {
 bool TargetNode::forget(std::size_t origin) {
   if (!sessions_[origin] || sessions_[origin]->has_channels() || sessions_[origin]->has_landings())
     return false;
-  ids_.forget(session_ids_.at(origin));
+  ids_.forget(group_of(origin), session_ids_.at(origin));
   sessions_[origin].reset();
   return true;
 }

@@ -120,7 +120,7 @@ std::shared_ptr<Session> Roster::forget_if_gone(OriginId endpoint, Instant befor
   if (session.use_count() > 1 || session->last_hangup() >= before || session->has_hung_put())
     return session;
   if (cut_offs_ && session->was_cut_off()) cut_offs_->insert(endpoint.node);
-  session_ids_.forget(session->id());
+  session_ids_.forget(endpoint.group(), session->id());
   add_up(*session, departed_);
   return std::move(sessions_.extract(found).mapped());
 }
@@ -137,7 +137,8 @@ bool Roster::take_cut_off(const lanes::PublicKey& node) {
 
 void Roster::clear() {
   const std::lock_guard lock(mutex_);
-  for (const auto& [endpoint, session] : sessions_) session_ids_.forget(session->id());
+  for (const auto& [endpoint, session] : sessions_)
+    session_ids_.forget(endpoint.group(), session->id());
   sessions_.clear();
 }
 

@@ -29,10 +29,7 @@ class SessionIds {
   [[nodiscard]] SessionId reserve() { return SessionId{++last_}; }
   /// Before a debt shuts any session out. Work that left with a hello may be among that debt's, and
   /// have no session yet.
-  void recall_reservations(Group group) {
-    std::atomic<std::uint64_t>& recalled = recalled_[group];
-    for (auto seen = recalled.load(); !recalled.compare_exchange_weak(seen, last_);) continue;
-  }
+  void recall_reservations(Group group) { recall_up_to(group, last_); }
   /// The connection on which it was reserved must not be read. To be asked once a debt would find
   /// its channel.
   [[nodiscard]] bool is_recalled(Group group, SessionId reserved) const {
@@ -45,12 +42,19 @@ class SessionIds {
   [[nodiscard]] SessionId choose(SessionId named) {
     return raw(named) <= last_ && !is_forgotten(named) ? named : reserve();
   }
-  void forget(SessionId session) {
+  /// It may have been all that shut out work which left earlier, under a number of its own.
+  void forget(Group group, SessionId session) {
+    recall_up_to(group, raw(session));
     highest_ = std::max(highest_, session);
     floor_ = std::max(floor_, std::exchange(forgotten_[count_++ % kRemembered], session));
   }
 
  private:
+  void recall_up_to(Group group, std::uint64_t last) {
+    std::atomic<std::uint64_t>& recalled = recalled_[group];
+    std::uint64_t seen = recalled;
+    while (seen < last && !recalled.compare_exchange_weak(seen, last)) continue;
+  }
   [[nodiscard]] bool is_forgotten(SessionId session) const {
     return session <= floor_ ||
            (session <= highest_ && std::ranges::count(forgotten_, session) > 0);

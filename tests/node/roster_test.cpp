@@ -82,6 +82,17 @@ TEST_F(Sessions, OneThatWasReservedDoesNotBeginAgainOnceItIsForgotten) {
   EXPECT_NE(roster.session(context, origin, {}, {}, reserved)->id(), reserved);
 }
 
+// A first flight that the network has held would land after that reset.
+TEST_F(Sessions, OneThatAResetBeganTakesEarlierReservationsWithItWhenItIsForgotten) {
+  const OriginId origin{EndpointId{1}};
+  const SessionId earlier = roster.session_ids().reserve();
+  ASSERT_NE(roster.session(context, origin, {})->id(), earlier);
+  const SessionId later = roster.session_ids().reserve();
+  std::ignore = roster.forget_if_gone(origin, kNever);
+  EXPECT_TRUE(roster.session_ids().is_recalled(origin.group(), earlier));
+  EXPECT_FALSE(roster.session_ids().is_recalled(origin.group(), later));
+}
+
 TEST_F(Sessions, ASnapshotThatWaitsForOneKeepsNoOtherFromBeginning) {
   const auto busy = session(1);
   Snapshot snapshot;

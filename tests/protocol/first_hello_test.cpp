@@ -151,7 +151,8 @@ TEST_F(AFirstHello, LeavesItsWorkInDoubtIfTheTargetHasForgottenIt) {
 TEST(AReservedSession, BeginsThoughLaterOnesHaveBeenForgotten) {
   SessionIds ids;
   const SessionId reserved = ids.reserve();
-  for (std::size_t count = 0; count < SessionIds::kRemembered; ++count) ids.forget(ids.reserve());
+  for (std::size_t count = 0; count < SessionIds::kRemembered; ++count)
+    ids.forget(0, ids.reserve());
   EXPECT_EQ(ids.choose(reserved), reserved);
 }
 
@@ -160,10 +161,10 @@ TEST(AReservedSession, NeverBeginsAgainOnceItIsForgotten) {
   std::vector<SessionId> earlier(2 * SessionIds::kRemembered);
   std::ranges::generate(earlier, [&] { return ids.reserve(); });
   const SessionId reserved = ids.reserve();
-  ids.forget(reserved);
+  ids.forget(0, reserved);
   for (const SessionId other : earlier) {
     ASSERT_GT(raw(ids.choose(reserved)), raw(reserved));
-    ids.forget(other);
+    ids.forget(0, other);
   }
 }
 
