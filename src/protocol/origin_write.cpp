@@ -123,7 +123,6 @@ void Origin::compose_hello(OriginChannel& channel, Instant now) {
 }
 
 // Only an endpoint's first hello is sure to find no session, and so no earlier era to wait for.
-// Behind a queue, a contact that has sent no work can still go back into its node's line.
 // A target waits only so long for a hello, and a reservation that it has given up may be outlived.
 bool Origin::may_greet_with_work(const OriginChannel& channel, Incarnation process,
                                  Instant now) const {
@@ -131,7 +130,7 @@ bool Origin::may_greet_with_work(const OriginChannel& channel, Incarnation proce
          channel.state == OriginChannel::State::dialling && paths_.channels().size() == 1 &&
          channel.lender == nullptr && !failure_ && !queue_.is_resetting() &&
          process != Incarnation::unknown && process == owner_ && process == wanted() &&
-         debts_.statement(process).cutoff == 0 && grace_ == 0ns;
+         debts_.statement(process).cutoff == 0;
 }
 
 // The channel still awaits its welcome, and gets no more work before that. So it sends one piece,

@@ -114,6 +114,13 @@ TEST_F(AFirstHello, TakesNoneIfItsNodeWasStoppedSinceTheDial) {
   EXPECT_THAT(sent.bundles, IsEmpty());
 }
 
+TEST_F(AFirstHello, TakesWorkBehindAQueueToo) {
+  rig.origin.set_grace(60ms);
+  add(1);
+  rig.send();
+  EXPECT_THAT(prove().sequences(), ElementsAre(1));
+}
+
 // The first may have begun a session under another number.
 TEST_F(AFirstHello, IsTheOnlyOneToTakeAny) {
   add(1);
