@@ -39,6 +39,11 @@ Two network namespaces with 64 ranks each, 2,560 trains of which 92% are cold, t
 
 The limit has 5.8 segments, so the ratio went from 1.65 to 1.33. The middle two changes gain little alone. Without them the last one's verdict, welcome and ack left in two or three packets, and it gave 8.9 for a cold share of 96%.
 
+**With jitter.** A cable in user space gave round trips of about 10 to 30 ms, and lost nothing. No first contact then sent a probe, a heartbeat or a second dial, but the watch added about one datagram to each.
+At first no work went with a hello while the node saw a queue, so that the contact could still go back into its line. Such jitter passes for a queue, and about three contacts in ten took ten segments.
+Without that rule a train took 7.73 segments for 7.96 and 8.01, where half of the trains cross the cable, and the p99 was 90 ms for 105 and 113. Five scenes of full links held, once each.
+`first-contacts-survive-a-full-link` applied 109 to 124 operations for 105 to 110, and `few-descriptors-share-a-full-link` 7,927 to 8,255 for 7,973 to 7,991. So the rule went.
+
 ## The design
 
 [The protocol](../docs/internals/protocol.md#work-with-the-hello) has the result. These were the choices.

@@ -163,6 +163,15 @@ TEST(AReservedSession, BeginsThoughLaterOnesHaveBeenForgotten) {
   EXPECT_EQ(ids.choose(reserved), reserved);
 }
 
+// Its origin lost its first flight and was then stopped, and is told of a restart.
+TEST(AReservedSession, KnownIssueIsOutlivedByManyLaterOnes) {
+  SessionIds ids;
+  const SessionId reserved = ids.reserve();
+  for (std::size_t count = 0; count <= SessionIds::kRemembered; ++count)
+    ids.forget(0, ids.reserve());
+  EXPECT_NE(ids.choose(reserved), reserved);
+}
+
 TEST(AReservedSession, NeverBeginsAgainOnceItIsForgotten) {
   SessionIds ids;
   std::vector<SessionId> earlier(2 * SessionIds::kRemembered);
