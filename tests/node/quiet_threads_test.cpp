@@ -126,7 +126,7 @@ TEST_F(QuietThreads, ShareOneUntilTheFirstLargeCopyAndThenHaveOneForEachLane) {
 }
 
 TEST_F(QuietThreads, SpreadForACrowdOfSmallWorkAndGatherAgainOnceItHasGone) {
-  for (unsigned count = 0; count < 4 * kLanes; ++count) adopt(count % kLanes);
+  for (unsigned count = 0; count < 16 * kLanes; ++count) adopt(count % kLanes);
   for (const auto& lodger : lodgers_) lodger->again = true;
   scheduler_.wake_all();
   await("each lane's thread works", [&] { return threads_in_use() == kLanes; });
@@ -140,6 +140,16 @@ TEST_F(QuietThreads, SpreadForACrowdOfSmallWorkAndGatherAgainOnceItHasGone) {
     std::this_thread::sleep_for(50ms);
     return threads_in_use() == 1;
   });
+}
+
+// As on a full machine, where they wait though their thread computes little.
+TEST_F(QuietThreads, DoNotSpreadForADozenThatTakeLittleOfACore) {
+  for (unsigned count = 0; count < 4 * kLanes; ++count) adopt(count % kLanes);
+  for (int round = 0; round < 10; ++round) {
+    std::this_thread::sleep_for(20ms);
+    scheduler_.wake_all();
+  }
+  EXPECT_EQ(scheduler_.started_threads(), 1U);
 }
 
 TEST_F(QuietThreads, ATaskThatIsAdoptedIdleRunsOnlyOnceItIsWoken) {

@@ -47,11 +47,11 @@ constexpr std::chrono::milliseconds kLongestInLine{100};
 constexpr std::chrono::milliseconds kMostLagPerTask{4};
 /// There a long wait is how bytes are shared out, and the overdue line would undo that.
 constexpr std::chrono::milliseconds kLongestInBulkLine{400};
-/// A node is not quiet if a thread has computed for half of that time, or so many connections wait
-/// for it. Its Load would also count the time for which it had no core, which more threads would
-/// not mend.
+/// A node is not quiet if a thread has computed for half of that time, or a crowd of connections
+/// waits for one. A few may only have met a wait for a core, which more threads make worse. But one
+/// that many peers want needs a larger share of a full machine (journal/a-quiet-rank.md).
 constexpr std::chrono::milliseconds kBusyWithin{20};
-constexpr std::size_t kCrowd = 8;
+constexpr std::size_t kCrowd = 32;
 constexpr float kAnyLoad = std::numeric_limits<float>::infinity();
 
 /// What a run may ask of its thread. It is on that one's stack, where no stand-in changes it.
@@ -168,6 +168,7 @@ void IoThread::stand_in(std::uint64_t turn) {
   }
   running_since_.store(kNever, std::memory_order_relaxed);
   core_wait_.restart();
+  scheduler_.note_load(clock_now());
   // A crowd may be waiting to block as that run did, each at the cost of a thread's start. So
   // stand-ins take the lines from alternate ends, and later work does not wait for all of them.
   ready_.reverse();
@@ -273,7 +274,8 @@ bool IoThread::run(Task& task) {
   if (figures->work_log.wants_reading(began)) figures->work_log.note(began, thread_cpu_time());
   if (began - surveyed_at_ >= kSurveyEvery) {
     surveyed_at_ = began;
-    if (ready_with_lanes_ >= kCrowd || worked_since(began - kBusyWithin) >= kBusyWithin / 2)
+    const std::size_t crowd = scheduler_.is_quiet(began) ? kCrowd : kCrowd / 4;
+    if (ready_with_lanes_ >= crowd || worked_since(began - kBusyWithin) >= kBusyWithin / 2)
       scheduler_.note_load(began);
     core_wait_.look(began, load_.at(began));
     figures->pinning.update(

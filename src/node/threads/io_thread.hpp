@@ -166,7 +166,7 @@ class IoThread {
   // When it last found no thread with room: for other work, and for bulk.
   std::array<Instant, 2> crowded_out_at_{};
   bool is_watched_ = false;  // The watchdog takes it for awake.
-  bool in_bulk_ = false;  // The last connection that it ran.
+  bool in_bulk_ = false;     // The last connection that it ran.
 };
 
 /// Wakes threads once its owner has let go of a lock, which they would otherwise wake to wait for.

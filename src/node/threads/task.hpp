@@ -21,8 +21,8 @@ inline Instant clock_now() {
   return std::chrono::steady_clock::now();
 }
 
-/// By when buffers that were last used `now` are to be given back. A coarser rounding would wake all
-/// of a machine's nodes at once.
+/// By when buffers that were last used `now` are to be given back. A coarser rounding would wake
+/// all of a machine's nodes at once.
 inline Instant trim_time(Instant now) {
   return std::chrono::floor<std::chrono::milliseconds>(now) + std::chrono::seconds(1);
 }

@@ -128,13 +128,13 @@ void Watchdog::watch() {
     lock.lock();
     if (stopping_) return;
     if (std::exchange(has_lost_a_thread_, false)) wary_for = kWaryFor;
-    const bool is_quiet = wary_for == Duration() && seen.turns < kSettingsPerTick * kTurnsPerSetting;
+    const bool is_quiet =
+        wary_for == Duration() && seen.turns < kSettingsPerTick * kTurnsPerSetting;
     if (!is_quiet || !switch_off()) alarm_.set(clock_now() + tick);
   }
 }
 
-Watchdog::Look Watchdog::look(std::span<Sighting> sightings, Duration tick,
-                                       Duration timeout) {
+Watchdog::Look Watchdog::look(std::span<Sighting> sightings, Duration tick, Duration timeout) {
   Look all;
   const auto threads = scheduler_.threads();
   for (std::size_t at = 0; at < threads.size(); ++at) {
