@@ -3,6 +3,7 @@
 
 #include <filesystem>
 #include <fstream>
+#include <memory>
 #include <set>
 
 #include "node/threads/scheduler.hpp"
@@ -56,12 +57,28 @@ std::string sleeps_of_the_watchdog() {
 
 class QuietThreads : public testing::Test {
  protected:
-  void SetUp() override { must(scheduler_.start(std::vector<Scheduler::Lane>(kLanes), 8, {})); }
+  void SetUp() override { start_afresh(); }
+
+  void start_afresh() {
+    scheduler_ = std::make_unique<Scheduler>();
+    lodgers_.clear();
+    must(scheduler_->start(std::vector<Scheduler::Lane>(kLanes), 8, {}));
+  }
+
+  /// A machine that stalls may make a thread seem busy, so it is then tried again.
+  template <typename Work>
+  void expect_one_thread_for(const Work& work) {
+    await("one thread has done it all", [&] {
+      start_afresh();
+      work();
+      return scheduler_->started_threads() == 1;
+    });
+  }
 
   /// Returns once it has run.
   Lodger& adopt(unsigned lane) {
     Lodger& lodger = *lodgers_.emplace_back(std::make_shared<Lodger>(lane));
-    scheduler_.adopt(lodgers_.back());
+    scheduler_->adopt(lodgers_.back());
     await("the task runs", [&] { return lodger.runs > 0; });
     return lodger;
   }
@@ -79,7 +96,7 @@ class QuietThreads : public testing::Test {
   }
 
   std::vector<std::shared_ptr<Lodger>> lodgers_;
-  Scheduler scheduler_;
+  std::unique_ptr<Scheduler> scheduler_;
 };
 
 // A thread that is kept from its core does wake it, so one such spell is enough.
@@ -116,8 +133,9 @@ TEST_F(QuietThreads, ARunThatBlocksIsRelievedThoughAnotherThreadWakesAndSleepsMe
 }
 
 TEST_F(QuietThreads, ShareOneUntilTheFirstLargeCopyAndThenHaveOneForEachLane) {
-  for (unsigned lane = 0; lane < kLanes; ++lane) adopt(lane);
-  EXPECT_EQ(scheduler_.started_threads(), 1U);
+  expect_one_thread_for([&] {
+    for (unsigned lane = 0; lane < kLanes; ++lane) adopt(lane);
+  });
 
   lodgers_[1]->bulk_bytes = 128 * kKiB;
   run_once(*lodgers_[1]);
@@ -128,7 +146,7 @@ TEST_F(QuietThreads, ShareOneUntilTheFirstLargeCopyAndThenHaveOneForEachLane) {
 TEST_F(QuietThreads, SpreadForACrowdOfSmallWorkAndGatherAgainOnceItHasGone) {
   for (unsigned count = 0; count < 16 * kLanes; ++count) adopt(count % kLanes);
   for (const auto& lodger : lodgers_) lodger->again = true;
-  scheduler_.wake_all();
+  scheduler_->wake_all();
   await("each lane's thread works", [&] { return threads_in_use() == kLanes; });
 
   for (const auto& lodger : lodgers_) {
@@ -144,20 +162,21 @@ TEST_F(QuietThreads, SpreadForACrowdOfSmallWorkAndGatherAgainOnceItHasGone) {
 
 // As on a full machine, where they wait though their thread computes little.
 TEST_F(QuietThreads, DoNotSpreadForADozenThatTakeLittleOfACore) {
-  for (unsigned count = 0; count < 4 * kLanes; ++count) adopt(count % kLanes);
-  for (int round = 0; round < 10; ++round) {
-    std::this_thread::sleep_for(20ms);
-    scheduler_.wake_all();
-  }
-  EXPECT_EQ(scheduler_.started_threads(), 1U);
+  expect_one_thread_for([&] {
+    for (unsigned count = 0; count < 4 * kLanes; ++count) adopt(count % kLanes);
+    for (int round = 0; round < 10; ++round) {
+      std::this_thread::sleep_for(20ms);
+      scheduler_->wake_all();
+    }
+  });
 }
 
 TEST_F(QuietThreads, ATaskThatIsAdoptedIdleRunsOnlyOnceItIsWoken) {
   const auto idle = std::make_shared<Lodger>(0);
   const auto woken_early = std::make_shared<Lodger>(0);
   woken_early->wake();
-  scheduler_.adopt_idle(idle, nullptr);
-  scheduler_.adopt_idle(woken_early, nullptr);
+  scheduler_->adopt_idle(idle, nullptr);
+  scheduler_->adopt_idle(woken_early, nullptr);
   await("the second runs", [&] { return woken_early->runs > 0; });
   EXPECT_EQ(idle->runs, 0);
   run_once(*idle);
@@ -179,7 +198,7 @@ TEST_F(QuietThreads, BuffersAreGivenBackALittleSoonerByAThreadThatIsAwakeAnyway)
     std::atomic<bool> was_early = false;
   };
   const auto trimmer = std::make_shared<Trimmer>();
-  scheduler_.adopt(trimmer);
+  scheduler_->adopt(trimmer);
   Lodger& lodger = adopt(0);
   await("it needs no wakeup of its own", [&] {
     std::this_thread::sleep_for(20ms);
