@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 34 are open, 105 fixed in part and 814 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 34 are open, 106 fixed in part and 815 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -42,6 +42,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [A sender that was paused in a first contact got peer_restarted from a living peer](paused-first-contact-is-told-of-a-restart.md)
 - [Behind a queue, a living peer that answers no datagram fails with two sound lanes](old-rank-beside-a-new-one-fails.md)
 - [Behind a queue that loses nothing, one dead lane stalls or fails a light node's contacts](dead-lane-behind-a-queue.md)
 - [A polled drain succeeded under a latecomer's blocks](polled-drain-forgets-a-latecomer.md)
@@ -152,9 +153,10 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
+- [A first flight that a relay had held landed after a reset](held-first-flight-lands-after-a-reset.md)
+- [A drain took its own host's refusal for a sender's death](drain-takes-its-own-refusal-for-a-death.md)
 - [After an outage, a dial that TCP had repeated passed for a queue of 890 ms](repeated-dial-passes-for-a-full-queue.md)
 - [Without datagrams, resets fail beside a lane that their siblings have found](sibling-resets-miss-a-sound-lane.md)
-- [A sender that was paused in a first contact got peer_restarted from a living peer](paused-first-contact-is-told-of-a-restart.md)
 - [A drain succeeded under the blocks of a sender whose firewall rejects](drain-takes-a-firewall-for-a-death.md)
 - [Two verdicts behind a queue came just over 250 ms late](verdicts-behind-a-queue-come-late.md)
 - [A transfer fails at its deadline, though its fallback has just come back](transfer-misses-a-late-fallback.md)
