@@ -84,6 +84,8 @@ if(NOT STILE_SANITIZE)
   endfunction()
   add_known_fleet_test(NodesThatHaveNeverMetAMachineDoNotCatchUpAtFourFifths --load 0.8 --cut 3 --seconds 20 --most-failed 100 --latest-verdict 60)
   add_known_fleet_test(LoneContactsFailAtTwiceALinksCapacity --load 2 --nodes 512 --seconds 10 --most-failed 100)
+  # See journal/bugs/short-queue-barely-catches-up.md.
+  add_known_fleet_test(SixteenNodesBehindAShortQueueCatchUpLate --capacity 125 --queue-ms 20 --load 0.8 --cut 3 --nodes 16 --peers 1 --seconds 40 --most-dials 2 --catch-up-in 30 --seed 4)
   add_fleet_test(AFirstContactPassesADeadFabricAtOnce --load 0.05 --dead-lanes 7 --seconds 5 --slowest 0.01)
   add_fleet_test(DatagramsAloneKeepNoPeerAlive --load 0.05 --no-tcp --seconds 5)
 endif()

@@ -4,7 +4,7 @@
 
 **Found by** running `sim.fleet.AndSixteenNodesBehindAShortQueue` with other seeds.
 
-**How it shows.** That test passes with its own seed, but with only 1 of the first 10. Most others take over its 30 s to catch up. In about half, one or two contacts fail that were cut off for 1.88 to 1.98 s.
+**How it shows.** That test passes with its own seed, but with only 2 of the first 10. Most others take over its 30 s to catch up. In about half, one or two contacts fail that were cut off for 1.88 to 1.98 s.
 So almost any change to the watch or the dialler can turn it red, and its passing says little.
 
 **Cause.** A contact there costs 9 packets where 8 would do, which leaves a tenth of the link for the backlog. And as the cut ends, the last calls of sixteen nodes overflow a queue of 20 packets.

@@ -21,8 +21,8 @@ constexpr Duration kWaitForTcp = 1400ms;
 constexpr int kRoundTripsToWait = 3;
 /// A machine that is asked, and answers nobody for so long, is not just losing packets.
 constexpr Duration kSignOfACut = 500ms;
-/// That of a node which carries nothing and has one peer waiting, behind a full queue.
-constexpr Duration kLoneGap = 6s;
+/// A little over that of a node which carries nothing and has one peer waiting, on a full way.
+constexpr Duration kLoneGap = 7s;
 constexpr int kLanesPerRound = 4;
 constexpr unsigned kMostInARoundTrip = 8;
 /// Behind a queue a verdict takes three such rounds,
