@@ -57,3 +57,5 @@ A whole window still leaves for a slow peer of a node whose other puts are quick
 At first only a whole piece on one lane proved a rate, so [small work never left the first window](bugs/small-puts-stay-in-the-first-window.md).
 
 With that limit, congested seeds send 0.2% of their bytes twice, and 0.6% with the planted bug `copies-taken-to-be-free`. So their bound went from 1% to 0.4%, which catches it again.
+
+**What it costs a cold node.** A new process's first put of 1 MiB, over a round trip of 20 ms, took 260 to 291 ms, against 229 to 262 on 0.4.0 (four of each, on busy cores). That is about one and a half round trips in the median, where an earlier tester saw three to five. Nothing simple was found: the wider first windows above bring standstills back.
