@@ -23,4 +23,7 @@ if back > 1.6:
     not_judged(f"the outage took {back:.2f} s")
 step = add.first_outcome()
 outcome = "failed" if step.status else "succeeded"
-verdict(step.status, f"all lanes were back after {back:.2f} s; the add {outcome} after {step.done - began:.2f} s")
+verdict(
+    step.status,
+    f"all lanes were back after {back:.2f} s; the add {outcome} after {step.done - began:.2f} s",
+)
