@@ -69,12 +69,7 @@ Routine OriginNode::Outbound::run() {
       std::span<const Bytes> slices;
       prepare_to_write();
       const Instant called_at = std::min(std::exchange(called_at_, kNever), node_.clock_.now());
-      const bool composed = node_.attempt([&] {
-        if (has_preview())
-          std::ignore = origin_.greet_with_work(channel_, far_end_.process, far_end_.preview,
-                                                node_.clock_.now());
-        slices = origin_.begin_write(channel_, node_.clock_.now());
-      });
+      const bool composed = node_.attempt([&] { slices = begin_write(); });
       must_read = !channel_.is_up() || channel_.is_suspect();
       node_.follow_up();
       if (!composed) break;
@@ -178,10 +173,13 @@ void OriginNode::Outbound::prepare_to_write() {
   node_.deadline_checker_.greeted();
 }
 
-// The other targets are of a release that proves nothing before the hello.
-bool OriginNode::Outbound::has_preview() const {
-  return channel_.state == protocol::OriginChannel::State::dialling &&
-         channel_.proved != protocol::Incarnation::unknown;
+// Some targets are of a release that proves nothing before the hello.
+std::span<const Bytes> OriginNode::Outbound::begin_write() {
+  const Instant now = node_.clock_.now();
+  if (channel_.state == protocol::OriginChannel::State::dialling &&
+      channel_.proved != protocol::Incarnation::unknown)
+    std::ignore = origin_.greet_with_work(channel_, far_end_.process, far_end_.preview, now);
+  return origin_.begin_write(channel_, now);
 }
 
 bool OriginNode::Outbound::link_runs_out() {

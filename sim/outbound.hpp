@@ -40,7 +40,7 @@ class OriginNode::Outbound final : public Task {
   void end_pulls();
   protocol::Pull* next_pull();
   void prepare_to_write();
-  [[nodiscard]] bool has_preview() const;
+  [[nodiscard]] std::span<const Bytes> begin_write();
   bool link_runs_out();
   bool copy_out(SystemCall<Bytes>& write);
   void end_write(std::size_t count, Instant returned_at);
