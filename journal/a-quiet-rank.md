@@ -97,15 +97,15 @@ Thirty-two is the only rule that is cheaper than before under both loads and fai
 
 ## What stands in the way
 
-**The wrong guess, [again](a-cold-train.md),** was that needless wakeups were most of the cost. They are gone, and were a twentieth. What is left is flat. Of a train's CPU time, with the long handshake:
+**The wrong guess, [again](a-cold-train.md),** was that needless wakeups were most of the cost. They are gone, and all this gained a tenth. What is left is flat. Of a train's CPU time, with the long handshake:
 
 | The I/O thread in the kernel | In our code | In libsodium and the other ciphers | In the C and C++ libraries, half of it allocation | The caller's thread, with the harness |
 |---|---|---|---|---|
 | 35% | 21% | 13% | 15% | 15% |
 
-The first alone is nearly twice bare TCP's whole train. No function of ours has 1%: a rank runs once in 25 ms, presumably from cold caches. State for lanes that are not used was not seen in the profile.
+The first alone is more than bare TCP's whole train. No function of ours has 1%: a rank runs once in 25 ms, presumably from cold caches. State for lanes that are not used was not seen in the profile.
 
 **A full machine still gets dearer for each train.** Its threads do batch: switches fall from 13 to 7. But late work asks five or six datagrams and makes up to half a dial more, and the segments double. `stile-watch` then has 15% of the CPU time, and the watchdog 3%, mostly to learn that a long run is only waiting for a core.
-Among 32 ranks that know each other, a train does get cheaper as they fall behind: 0.17 ms, 0.14, and 0.10 when they are overloaded.
+Among 32 ranks that know each other, a train does get cheaper as they fall behind: 0.17 ms, and 0.14 at twice the rate. That was so before.
 
 This machine has no `netem`, so the timers that a long round trip sets off were not counted.
