@@ -70,7 +70,7 @@ A node takes one more descriptor, for the alarm.
 
 ## When to leave the one thread
 
-A large copy, a blocked run or half a core's work always ends it. The hard case is a full machine. **The first rule made that worse:** with eight connections waiting, 1.52 dials a train against 1.31, and three runs of four missed the benchmark's limit where none had.
+A large copy, a blocked run or a thread that is half occupied always ends it. (The figures here are from when only CPU time counted for that, which [overlooked slow pages](bugs/quiet-node-serves-slow-pages-on-one-thread.md).) The hard case is a full machine. **The first rule made that worse:** with eight connections waiting, 1.52 dials a train against 1.31, and three runs of four missed the benchmark's limit where none had.
 The second, never to spread for a crowd, cured that and cost 45% under uneven traffic. The kernel shares a full machine by threads, so a rank that many want got a third of what it had.
 
 Six runs of each with the shorter handshake, 256 ranks on four cores, at `--scale 2.5`, and at 1.3 with `--hot-receivers`. Medians; a run fails if any train does ([patch](variants/rules-for-spreading.patch)).

@@ -31,12 +31,14 @@ struct Lodger final : node::Task {
   Next run(std::uint32_t /*events*/) override {
     ran_on = thread();
     ++runs;
+    std::this_thread::sleep_for(takes.load());
     while (blocks) std::this_thread::sleep_for(1ms);
     return {.again = again, .move = move, .bulk_bytes = bulk_bytes};
   }
 
   std::atomic<bool> again = false;
   std::atomic<bool> blocks = false;
+  std::atomic<Duration> takes{};
   std::atomic<Move> move = Move::stay;
   std::atomic<std::size_t> bulk_bytes = 0;
   std::atomic<const IoThread*> ran_on = nullptr;
@@ -158,6 +160,17 @@ TEST_F(QuietThreads, SpreadForACrowdOfSmallWorkAndGatherAgainOnceItHasGone) {
     std::this_thread::sleep_for(50ms);
     return threads_in_use() == 1;
   });
+}
+
+// As on pages that are slow, but not so slow that a run is taken for blocked.
+TEST_F(QuietThreads, SpreadForAFewRunsThatWaitAndComputeNothing) {
+  for (unsigned lane = 0; lane < kLanes; ++lane) adopt(lane);
+  for (const auto& lodger : lodgers_) {
+    lodger->takes = 10ms;
+    lodger->again = true;
+  }
+  scheduler_->wake_all();
+  await("each lane's thread works", [&] { return threads_in_use() == kLanes; });
 }
 
 // As on a full machine, where they wait though their thread computes little.

@@ -47,10 +47,9 @@ constexpr std::chrono::milliseconds kLongestInLine{100};
 constexpr std::chrono::milliseconds kMostLagPerTask{4};
 /// There a long wait is how bytes are shared out, and the overdue line would undo that.
 constexpr std::chrono::milliseconds kLongestInBulkLine{400};
-/// A node is not quiet if a thread has computed for half of that time, or a crowd of connections
-/// waits for one. A few may only have met a wait for a core, which more threads make worse. But one
-/// that many peers want needs a larger share of a full machine (journal/a-quiet-rank.md).
-constexpr std::chrono::milliseconds kBusyWithin{20};
+/// A node is not quiet if a thread is occupied, or so many connections wait for one. A few may only
+/// have met a wait for a core, which more threads make worse. But one that many peers want needs a
+/// larger share of a full machine (journal/a-quiet-rank.md).
 constexpr std::size_t kCrowd = 32;
 constexpr float kAnyLoad = std::numeric_limits<float>::infinity();
 
@@ -58,6 +57,7 @@ constexpr float kAnyLoad = std::numeric_limits<float>::infinity();
 struct Figures {
   Survey survey{};
   WorkLog work_log{};
+  Occupancy occupancy{};
   Pinning pinning;
   lanes::Scratch::Shared scratch{};
 };
@@ -275,8 +275,7 @@ bool IoThread::run(Task& task) {
   if (began - surveyed_at_ >= kSurveyEvery) {
     surveyed_at_ = began;
     const std::size_t crowd = scheduler_.is_quiet(began) ? kCrowd : kCrowd / 4;
-    if (ready_with_lanes_ >= crowd || worked_since(began - kBusyWithin) >= kBusyWithin / 2)
-      scheduler_.note_load(began);
+    if (ready_with_lanes_ >= crowd) scheduler_.note_load(began);
     core_wait_.look(began, load_.at(began));
     figures->pinning.update(
         {in_bulk_, load_.at(began), scheduler_.wide_at_.load(), scheduler_.train_at_.load()},
@@ -300,6 +299,8 @@ Duration IoThread::lag(Instant now) const {
 
 void IoThread::requeue(Task& task, const Task::Next& next, Instant began) {
   worked_at_ = clock_now();
+  if (!scheduler_.has_had_bulk_ && figures->occupancy.note_run(began, worked_at_))
+    scheduler_.note_load(worked_at_);
 
   // A large copy is bulk work, wherever it queued. But overdue tasks pay for all that they do, or
   // they could keep the thread.

@@ -67,4 +67,16 @@ class CoreWait {
   std::atomic<float> share_{0};
 };
 
+/// Whether a thread's runs fill its time, by computing or by waiting for pages. On that thread.
+class Occupancy {
+ public:
+  /// True if its latest runs have taken half of their time, beyond its waits for a core.
+  [[nodiscard]] bool note_run(Instant began, Instant ended);
+
+ private:
+  Instant since_{};
+  Duration in_runs_{};  // Since then.
+  Duration waited_{};   // Ever, as of then.
+};
+
 }  // namespace stile::node
