@@ -1,5 +1,5 @@
-# The simulator compiles the protocol's own sources once more, with their markers on.
-# Its headers are named from the top: "sim/world.hpp".
+#The simulator compiles the protocol's own sources once more, with their markers on.
+#Its headers are named from the top : "sim/world.hpp".
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(stile_sim OBJECT ${sources} ${PROJECT_SOURCE_DIR}/src/node/grants/range_set.cpp)
@@ -86,6 +86,11 @@ if(NOT STILE_SANITIZE)
   add_known_fleet_test(LoneContactsFailAtTwiceALinksCapacity --load 2 --nodes 512 --seconds 10 --most-failed 100)
   # See journal/bugs/short-queue-barely-catches-up.md.
   add_known_fleet_test(SixteenNodesBehindAShortQueueCatchUpLate --capacity 125 --queue-ms 20 --load 0.8 --cut 3 --nodes 16 --peers 1 --seconds 40 --most-dials 2 --catch-up-in 30 --seed 4)
+  # See journal/bugs/deep-queue-collapses-a-machine.md. The first shows that the scene can be passed.
+  set(slow_machine --capacity 210 --machines 127 --peers 8 --nodes 1016 --strangers --queue-ms 3000 --seconds 15)
+  add_fleet_test(AMachineBehindADeepQueueCarriesSevenTenths ${slow_machine} --load 0.7 --most-dials 1.1 --least-goodput 0.6)
+  add_known_fleet_test(AMachineBehindADeepQueueCollapsesJustAboveItsCapacity ${slow_machine} --load 1.2 --most-dials 2 --least-goodput 0.55 --most-failed 40)
+  add_known_fleet_test(StrangersAloneCollapseAMachineBehindADeepQueue ${slow_machine} --idle-peers --load 1.5 --most-dials 2 --least-goodput 0.55 --most-failed 25)
   add_fleet_test(AFirstContactPassesADeadFabricAtOnce --load 0.05 --dead-lanes 7 --seconds 5 --slowest 0.01)
   add_fleet_test(DatagramsAloneKeepNoPeerAlive --load 0.05 --no-tcp --seconds 5)
 endif()

@@ -16,8 +16,12 @@ constexpr std::size_t kLanes = 4;
 /// A SYN, an opening, a hello and a reset, and the work. A real one with 4 KiB takes 8.1.
 constexpr int kPacketsOfWork = 4;
 constexpr int kPacketsPerContact = 4 + kPacketsOfWork;
+/// If contacts go both ways, their work takes one packet. This is the mean of the two ways then.
+constexpr double kPacketsEachWay = 4.5;
 constexpr RegionKey kKey{7};
 constexpr PeerKey kMachine{1};
+/// Between a node's contacts with other machines.
+constexpr Duration kOtherWork = 50ms;
 
 Duration seconds(double count) {
   return std::chrono::duration_cast<Duration>(std::chrono::duration<double>(count));
@@ -40,26 +44,54 @@ struct Fleet {
   std::size_t open = 0;
   Events events;
   Wire wire{events, random};
+  Wire peers_wire{events, random};
 };
 
 class Peer;
 
 struct Node {
+  bool is_a_peer = false;
+  Instant worked_at{};  // With other machines.
   Debts debts;
   Admission admission;
   QuestionBudget budget;
   std::map<std::size_t, std::weak_ptr<Peer>> peers;
 };
 
+/// Only what the node learns from it is simulated: those machines answer at once.
+void do_other_work(Fleet& fleet, Node& node) {
+  if (fleet.scene.machines == 0 || node.is_a_peer) return;
+  node.worked_at = std::max(node.worked_at, fleet.now() - 4s);
+  while (node.worked_at + kOtherWork <= fleet.now()) {
+    node.worked_at += kOtherWork;
+    const PeerKey machine{2 + fleet.random.below(fleet.scene.machines)};
+    const Duration trip = 2 * fleet.wire.latency;
+    node.budget.note_carried(kPacketsPerContact);
+    node.budget.note_trip(machine, {QuestionBudget::Trip::Of::fabric_connect, 0, trip},
+                          node.worked_at);
+    node.admission.observe(
+        {Admission::Sample::Of::connect, Work::contact, {machine, machine}, machine, trip},
+        node.worked_at);
+  }
+}
+
 /// What one node knows of one peer.
 class Peer final : public std::enable_shared_from_this<Peer>, Watch::Driver {
  public:
   Peer(Fleet& fleet, std::shared_ptr<Node> its_node, std::size_t its_index)
-      : node(std::move(its_node)), index(its_index), fleet_(fleet) {}
+      : node(std::move(its_node)),
+        index(its_index),
+        machine(node->is_a_peer ? PeerKey{2 + index % fleet.scene.machines} : kMachine),
+        wire(node->is_a_peer ? fleet.peers_wire : fleet.wire),
+        fleet_(fleet) {}
+
+  [[nodiscard]] bool is_stopped() const { return !node->is_a_peer && fleet_.is_stopped(index); }
 
   const std::shared_ptr<Node> node;
   const std::size_t index;
-  Watch watch{kLanes, node->budget, kMachine, this};
+  const PeerKey machine;
+  Wire& wire;
+  Watch watch{kLanes, node->budget, machine, this};
 
  private:
   void wake_by(Instant at) noexcept override {
@@ -69,6 +101,7 @@ class Peer final : public std::enable_shared_from_this<Peer>, Watch::Driver {
   }
   void poll() {
     if (fleet_.now() < watch.deadline()) return;
+    do_other_work(fleet_, *node);
     const Watch::Lanes lanes = watch.poll(fleet_.now());
     for (unsigned lane = 0; lane < kLanes; ++lane) {
       if (lanes[lane]) ask({lane, Incarnation{index + 1}, fleet_.now()});
@@ -77,13 +110,15 @@ class Peer final : public std::enable_shared_from_this<Peer>, Watch::Driver {
   void ask(const Watch::Answer& answer) {
     if (!fleet_.scene.passes_datagrams) return;
     if (fleet_.is_dead(answer.lane)) return;
-    fleet_.wire.send(Way::out, [&fleet = fleet_, peer = index, weak = weak_from_this(), answer] {
-      ++fleet.outcome.questions;
-      if (fleet.is_stopped(peer)) return;
-      fleet.wire.send(Way::back, [&fleet, weak, answer] {
-        if (const auto self = weak.lock()) self->watch.handle_answer(answer, fleet.now());
-      });
-    });
+    ++fleet_.outcome.asked.at(node->is_a_peer ? 1 : 0);
+    wire.send(Way::out,
+              [&fleet = fleet_, &way = wire, peer = index, weak = weak_from_this(), answer] {
+                ++fleet.outcome.questions;
+                if (&way == &fleet.wire && fleet.is_stopped(peer)) return;
+                way.send(Way::back, [&fleet, weak, answer] {
+                  if (const auto self = weak.lock()) self->watch.handle_answer(answer, fleet.now());
+                });
+              });
   }
 
   Fleet& fleet_;
@@ -132,9 +167,11 @@ class Contact final : public std::enable_shared_from_this<Contact> {
   void begin() {
     self_ = shared_from_this();
     ++fleet_.open;
+    do_other_work(fleet_, *node_);
     fleet_.outcome.contacts.push_back(
         {.began_at = now() - std::min(fleet_.began_at, now()),
-         .is_for_the_stopped = peer_->index < fleet_.scene.stopped_peers});
+         .is_a_peers = node_->is_a_peer,
+         .is_for_the_stopped = !node_->is_a_peer && peer_->index < fleet_.scene.stopped_peers});
     origin_.turn_to(peer_->watch, 0,
                     {[](void* self) { static_cast<Contact*>(self)->wake(); }, this}, now());
     origin_.issue({.opcode = wire::Opcode::atomic,
@@ -157,7 +194,8 @@ class Contact final : public std::enable_shared_from_this<Contact> {
   };
   struct OwnTurn final : Turn {
     explicit OwnTurn(Contact& its)
-        : Turn(its.origin_, its.node_->admission, {PeerKey{its.peer_->index + 1}, kMachine}),
+        : Turn(its.origin_, its.node_->admission,
+               {PeerKey{its.peer_->index + 1}, its.peer_->machine}),
           contact(its) {}
     void handle_placed() noexcept override { contact.wake(); }
     using Turn::withdraw;
@@ -220,7 +258,7 @@ class Contact final : public std::enable_shared_from_this<Contact> {
     origin_.handle_claim(*connection.near, true, now());
     ++record().dials;
     connection.tcp = std::make_shared<Tcp>(
-        fleet_.wire, fleet_.is_dead(lane) || !fleet_.scene.passes_tcp,
+        peer_->wire, fleet_.is_dead(lane) || !fleet_.scene.passes_tcp,
         Tcp::Handlers{
             later([&, this](Duration trip) { handle_connected(connection, trip); }),
             later([&, this](Way way, const Buffer& bytes) { take(connection, way, bytes); }),
@@ -230,7 +268,7 @@ class Contact final : public std::enable_shared_from_this<Contact> {
 
   void handle_connected(Connection& connection, Duration round_trip) {
     OriginChannel& channel = *connection.near;
-    turn_.handle_connected(kMachine, now() - channel.dial.began_at(), round_trip, now());
+    turn_.handle_connected(peer_->machine, now() - channel.dial.began_at(), round_trip, now());
     origin_.handle_connected(channel, now(), round_trip);
     connection.tcp->write(Way::out, {});
   }
@@ -245,7 +283,7 @@ class Contact final : public std::enable_shared_from_this<Contact> {
   }
 
   void take(Connection& connection, Way way, Bytes bytes) {
-    if (way == Way::out && fleet_.is_stopped(peer_->index)) return;
+    if (way == Way::out && peer_->is_stopped()) return;
     if (!std::exchange(connection.has_opened.at(raw(way)), true)) {
       return way == Way::out ? connection.tcp->write(Way::back, {}) : serve(connection);
     }
@@ -253,7 +291,7 @@ class Contact final : public std::enable_shared_from_this<Contact> {
     OriginChannel& channel = *connection.near;
     while (!bytes.empty() && !channel.is_closed())
       origin_.end_read(channel, pour(bytes, origin_.begin_read(channel)), now());
-    turn_.handle_read(channel, [] { return kMachine; });
+    turn_.handle_read(channel, [&] { return peer_->machine; });
     serve(connection);
   }
 
@@ -274,8 +312,8 @@ class Contact final : public std::enable_shared_from_this<Contact> {
         written.insert(written.end(), slice.begin(), slice.end());
       if (!written.empty()) {
         origin_.end_write(channel, written.size(), now());
-        connection.tcp->write(Way::out, std::move(written),
-                              channel.flights.tail() != flights ? kPacketsOfWork : 1);
+        const bool is_long = channel.flights.tail() != flights && fleet_.scene.machines == 0;
+        connection.tcp->write(Way::out, std::move(written), is_long ? kPacketsOfWork : 1);
       }
       if (channel.is_suspect()) {
         std::ignore = origin_.begin_read(channel);
@@ -328,9 +366,21 @@ class Contact final : public std::enable_shared_from_this<Contact> {
 
 Outcome run(const Scene& scene) {
   Fleet fleet(scene);
-  fleet.wire.packet_time = seconds(1 / (scene.contacts_per_second * kPacketsPerContact));
-  fleet.wire.longest_queue = seconds(scene.queue_ms / 1000);
-  fleet.wire.latency = seconds(scene.round_trip_ms / 2000);
+  const bool is_mutual = scene.machines > 0;
+  for (Wire* const wire : {&fleet.wire, &fleet.peers_wire}) {
+    wire->packet_time = seconds(
+        1 / (scene.contacts_per_second * (is_mutual ? kPacketsEachWay : kPacketsPerContact)));
+    wire->longest_queue = seconds(scene.queue_ms / 1000);
+    wire->latency = seconds(scene.round_trip_ms / 2000);
+  }
+  if (is_mutual) fleet.wire.reverse = &fleet.peers_wire;
+  fleet.peers_wire.reverse = &fleet.wire;
+  std::vector<std::shared_ptr<Node>> peers(is_mutual ? scene.peers : 0);
+  for (auto& peer : peers) {
+    peer = std::make_shared<Node>();
+    peer->is_a_peer = true;
+  }
+  std::vector<std::shared_ptr<Peer>> kept;  // As by an endpoint that stays open.
   std::vector<std::shared_ptr<Node>> nodes(scene.nodes);
   for (auto& node : nodes) node = std::make_shared<Node>();
   for (std::size_t at = 0; scene.have_met && at < nodes.size(); ++at) {
@@ -344,17 +394,22 @@ Outcome run(const Scene& scene) {
   fleet.wire.passed = 0;
 
   const Instant start = fleet.began_at = fleet.now();
-  fleet.events.at(start + seconds(scene.fault_at), [&] { fleet.wire.is_cut = scene.cut_for > 0; });
+  fleet.events.at(start + seconds(scene.fault_at),
+                  [&] { fleet.peers_wire.is_cut = fleet.wire.is_cut = scene.cut_for > 0; });
   fleet.events.at(start + seconds(scene.fault_at + scene.cut_for),
-                  [&] { fleet.wire.is_cut = false; });
+                  [&] { fleet.peers_wire.is_cut = fleet.wire.is_cut = false; });
 
   while (fleet.now() < start + seconds(scene.seconds)) {
+    const bool is_a_peers = is_mutual && fleet.random.below(2) == 0;
+    const auto& from = is_a_peers ? peers : nodes;
     const auto node =
-        nodes.empty() ? std::make_shared<Node>() : nodes[fleet.random.below(nodes.size())];
-    const std::size_t index = fleet.random.below(scene.peers);
+        from.empty() ? std::make_shared<Node>() : from[fleet.random.below(from.size())];
+    const std::size_t index =
+        fleet.random.below(is_a_peers ? scene.machines * scene.peers : scene.peers);
     auto peer = node->peers[index].lock();
     if (!peer) node->peers[index] = peer = std::make_shared<Peer>(fleet, node, index);
-    std::make_shared<Contact>(fleet, node, peer)->begin();
+    if (is_mutual) kept.push_back(peer);
+    if (scene.peers_work || !is_a_peers) std::make_shared<Contact>(fleet, node, peer)->begin();
     // They come at random, and so sometimes in bunches.
     const double chance = static_cast<double>(fleet.random.between(1, 1'000'000)) / 1e6;
     const double gap = -std::log(chance) / (scene.load * scene.contacts_per_second);

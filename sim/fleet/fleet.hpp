@@ -4,6 +4,7 @@
 // each peer. Threads are never slow. A contact is one add, whose count is checked.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <vector>
 
@@ -15,6 +16,10 @@ struct Scene {
   std::uint64_t seed = 1;
   std::size_t nodes = 0;  ///< Zero gives each contact a node of its own.
   std::size_t peers = 16;
+  /// Unless it is zero, half of the load is the peers' own contacts with so many other machines.
+  /// The link then has a queue each way, and the nodes have other work, on clear ways.
+  std::size_t machines = 0;
+  bool peers_work = true;            ///< Otherwise they leave their half undone.
   double contacts_per_second = 625;  ///< That the link could carry, were no packet wasted.
   double load = 0.8;                 ///< What is offered, as a share of that.
   bool have_met = true;  ///< Each of those nodes has made one contact before, on a clear way.
@@ -34,6 +39,7 @@ struct Record {
   Duration began_at{};  ///< From the start of the scene.
   Duration ended_at = Duration::max();
   unsigned dials = 0;
+  bool is_a_peers = false;  ///< It began behind the link.
   bool has_failed = false;
   bool is_for_the_stopped = false;
   bool is_wrong = false;
@@ -41,8 +47,9 @@ struct Record {
 
 struct Outcome {
   std::vector<Record> contacts;
-  std::uint64_t questions = 0;  ///< That the link has passed,
-  std::uint64_t packets = 0;    ///< and all that it has.
+  std::uint64_t questions = 0;           ///< That the link has passed,
+  std::uint64_t packets = 0;             ///< and all that it has.
+  std::array<std::uint64_t, 2> asked{};  ///< Questions that have left the nodes, and the peers.
 };
 
 /// It goes on for up to a minute after the load, until every contact has ended.

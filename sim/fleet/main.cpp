@@ -38,7 +38,8 @@ Figures figures_of(const Scene& scene, const Outcome& outcome) {
     const bool is_for_good = each.is_for_the_stopped || !scene.passes_tcp;
     // What was on its way as the fault struck is lost too, and an answer needs time.
     const double way = (scene.queue_ms + scene.round_trip_ms) / 1000;
-    const bool was_unreachable = ended > struck && (is_for_good || healed_at - struck >= 2 - way);
+    const bool was_cut_off = scene.cut_for > 0 && healed_at - struck >= 2 - way;
+    const bool was_unreachable = ended > struck && (is_for_good || was_cut_off);
     all.dials += each.dials / static_cast<double>(outcome.contacts.size());
     all.wrong += each.is_wrong ? 1 : 0;
     if (!each.is_for_the_stopped && ended - began > 1)
@@ -57,6 +58,23 @@ Figures figures_of(const Scene& scene, const Outcome& outcome) {
   return all;
 }
 
+void print_side(const Outcome& outcome, bool is_the_peers) {
+  double contacts = 0;
+  double dials = 0;
+  double failed = 0;
+  for (const Record& each : outcome.contacts) {
+    if (each.is_a_peers != is_the_peers) continue;
+    ++contacts;
+    dials += each.dials;
+    failed += each.has_failed ? 1 : 0;
+  }
+  if (contacts == 0) return;
+  const auto asked = static_cast<double>(outcome.asked.at(is_the_peers ? 1 : 0));
+  fmt::print("  by the {}: each {:.2f} dials and {:.1f} questions sent; {:.1f}% failed\n",
+             is_the_peers ? "peers" : "nodes", dials / contacts, asked / contacts,
+             100 * failed / contacts);
+}
+
 }  // namespace
 
 int main(int argc, char** argv) try {
@@ -67,6 +85,8 @@ int main(int argc, char** argv) try {
   app.add_option("--seed", scene.seed);
   app.add_option("--nodes", scene.nodes, "That make contacts. Zero is one for each");
   app.add_option("--peers", scene.peers, "On that machine")->check(CLI::PositiveNumber);
+  app.add_option("--machines", scene.machines, "Half of the load goes from the peers to so many");
+  app.add_flag("!--idle-peers", scene.peers_work, "With --machines: they leave their half undone");
   app.add_option("--capacity", scene.contacts_per_second, "Of the link, in contacts a second")
       ->check(CLI::PositiveNumber);
   app.add_option("--load", scene.load, "As a share of that")->check(CLI::PositiveNumber);
@@ -98,6 +118,10 @@ int main(int argc, char** argv) try {
       "in {:.1f} s; slowest {:.4f} s; verdict {:.2f} s; {} failed, {} unended, {} wrong\n",
       outcome.contacts.size(), got.dials, each(outcome.questions), each(outcome.packets),
       got.goodput, got.caught_up, got.slowest, got.verdict, got.failed, got.unended, got.wrong);
+  if (scene.machines > 0) {
+    print_side(outcome, /*is_the_peers=*/false);
+    print_side(outcome, /*is_the_peers=*/true);
+  }
   const bool holds = got.dials <= most.dials && got.goodput >= most.goodput &&
                      got.caught_up <= most.caught_up && got.slowest <= most.slowest &&
                      got.verdict <= most.verdict && got.failed <= most.failed && got.unended == 0 &&

@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kShortestTimeout = 200ms;
 constexpr Duration kDelayedAck = 40ms;
+constexpr Duration kLastAcceptAfter = 16s;
 constexpr int kMostTimeouts = 8;
 
 Way opposite(Way way) {
@@ -27,6 +28,8 @@ void Events::run_until(Instant end) {
 
 void Wire::send(Way way, Action arrive, int packets) {
   if (is_cut) return;
+  if (way == Way::back && reverse != nullptr)
+    return reverse->send(Way::out, std::move(arrive), packets);
   const Instant now = events_.now();
   if (way == Way::back) return events_.at(now + latency, std::move(arrive));
   // It allows a burst, as a token bucket does. The jitter keeps senders from locking others out.
@@ -50,13 +53,25 @@ void Tcp::dial(Duration timeout) {
   events.at(events.now() + timeout,
             [self = shared_from_this(), timeout] { self->dial(2 * timeout); });
   send(Way::out, [this, sent_at = events.now()] {
-    send(Way::back, [this, sent_at] {
-      if (stream(Way::out).is_closed) return send_reset(Way::out);
-      if (std::exchange(is_connected_, true)) return;
-      const Duration round_trip = wire_.events().now() - sent_at;
-      for (Stream& each : streams_) each.round_trip = round_trip;
-      handlers_.connected(round_trip);
-    });
+    const bool repeats = wire_.reverse != nullptr && !std::exchange(is_accepting_, true);
+    accept(sent_at, repeats ? 1s : 0s);
+  });
+}
+
+// The far end repeats its answer too, which matters only if the way back has a queue.
+void Tcp::accept(Instant dialled_at, Duration timeout) {
+  send(Way::back, [this, dialled_at] {
+    if (stream(Way::out).is_closed) return send_reset(Way::out);
+    if (std::exchange(is_connected_, true)) return;
+    const Duration round_trip = wire_.events().now() - dialled_at;
+    for (Stream& each : streams_) each.round_trip = round_trip;
+    handlers_.connected(round_trip);
+  });
+  if (timeout == 0s || timeout > kLastAcceptAfter) return;
+  Events& events = wire_.events();
+  events.at(events.now() + timeout, [self = shared_from_this(), dialled_at, timeout] {
+    if (!self->is_accepted_ && !self->stream(Way::back).is_closed)
+      self->accept(dialled_at, 2 * timeout);
   });
 }
 
@@ -92,6 +107,7 @@ void Tcp::transmit(Way way, std::size_t segment) {
 void Tcp::receive(Way way, std::size_t segment, std::size_t acknowledged) {
   const Way back = opposite(way);
   if (stream(back).is_closed) return send_reset(back);
+  is_accepted_ = true;
   handle_ack(back, acknowledged);
   if (segment == kBare) return;
   Stream& own = stream(way);

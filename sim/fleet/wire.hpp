@@ -33,7 +33,7 @@ class Events {
 
 enum class Way : std::uint8_t { out, back };
 
-/// Only the way out has a queue. It drops what does not fit.
+/// The way out has a queue, which drops what does not fit.
 class Wire {
  public:
   Wire(Events& events, sim::Random& random) : events_(events), random_(random) {}
@@ -45,6 +45,7 @@ class Wire {
   Duration packet_time{};
   Duration longest_queue{};
   Duration latency{};
+  Wire* reverse = nullptr;  ///< Its way out is the way back, which otherwise has no queue.
   bool is_cut = false;
   std::uint64_t passed = 0;  ///< On the way out.
 
@@ -94,6 +95,7 @@ class Tcp : public std::enable_shared_from_this<Tcp> {
 
   [[nodiscard]] Stream& stream(Way way) { return streams_.at(static_cast<std::size_t>(way)); }
   void send(Way way, Action arrive, int packets = 1);
+  void accept(Instant dialled_at, Duration timeout);
   void transmit(Way way, std::size_t segment);
   void receive(Way way, std::size_t segment, std::size_t acknowledged);
   void handle_ack(Way way, std::size_t acknowledged);
@@ -105,6 +107,8 @@ class Tcp : public std::enable_shared_from_this<Tcp> {
   Handlers handlers_;
   std::array<Stream, 2> streams_;
   bool is_connected_ = false;
+  bool is_accepting_ = false;  // The far end has had a SYN,
+  bool is_accepted_ = false;   // and something since.
 };
 
 }  // namespace stile::fleet
