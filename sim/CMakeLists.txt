@@ -1,5 +1,5 @@
-#The simulator compiles the protocol's own sources once more, with their markers on.
-#Its headers are named from the top : "sim/world.hpp".
+# The simulator compiles the protocol's own sources once more, with their markers on.
+# Its headers are named from the top: "sim/world.hpp".
 
 file(GLOB sources CONFIGURE_DEPENDS *.cpp)
 add_library(stile_sim OBJECT ${sources} ${PROJECT_SOURCE_DIR}/src/node/grants/range_set.cpp)

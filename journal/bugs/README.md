@@ -1,10 +1,12 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 34 are open, 106 fixed in part and 815 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 36 are open, 106 fixed in part and 816 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
+- [Sixteen seeds in a million miss a deadline or a sound lane](sixteen-seeds-in-a-million.md)
+- [A machine behind a queue of seconds collapses from about 80% of its packet rate](deep-queue-collapses-a-machine.md)
 - [Behind a short queue, a link at 80% barely catches up after a cut](short-queue-barely-catches-up.md)
 - [A long or lossy path that passes only datagrams gives `peer_failed` late](datagrams-alone-put-off-a-failure.md)
 - [On a full thread, a path that passes only handshakes gives `peer_failed` late](handshakes-alone-put-off-a-crowds-failure.md)
@@ -153,6 +155,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
+- [A node whose thread waited all the time for slow pages stayed on that one thread](quiet-node-serves-slow-pages-on-one-thread.md)
 - [A first flight that a relay had held landed after a reset](held-first-flight-lands-after-a-reset.md)
 - [A drain took its own host's refusal for a sender's death](drain-takes-its-own-refusal-for-a-death.md)
 - [After an outage, a dial that TCP had repeated passed for a queue of 890 ms](repeated-dial-passes-for-a-full-queue.md)
