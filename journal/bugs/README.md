@@ -1,10 +1,11 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 36 are open, 106 fixed in part and 816 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 37 are open, 106 fixed in part and 818 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
+- [Short-lived pods with new addresses keep a drain from ending](pods-keep-a-drain-from-ending.md)
 - [Sixteen seeds in a million miss a deadline or a sound lane](sixteen-seeds-in-a-million.md)
 - [A machine behind a queue of seconds collapses from about 80% of its packet rate](deep-queue-collapses-a-machine.md)
 - [Behind a short queue, a link at 80% barely catches up after a cut](short-queue-barely-catches-up.md)
@@ -155,6 +156,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
+- [A drain never told a sender whose only usable lane looked local](drain-never-dials-a-local-lane.md)
+- [A dead sender with a dead lane held a drain for 48 s](dead-lane-makes-a-dead-sender-hold-a-drain.md)
 - [A node whose thread waited all the time for slow pages stayed on that one thread](quiet-node-serves-slow-pages-on-one-thread.md)
 - [A first flight that a relay had held landed after a reset](held-first-flight-lands-after-a-reset.md)
 - [A drain took its own host's refusal for a sender's death](drain-takes-its-own-refusal-for-a-death.md)

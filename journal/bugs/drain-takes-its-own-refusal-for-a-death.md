@@ -8,6 +8,6 @@
 
 **Cause.** The drain dialled the second lane on its own host, which refused. That was half of the sender's ports.
 
-**Fix.** For a sender whose connections come from another host, a drain leaves out the lanes whose addresses are its own host's, unless all are.
+**Fix.** For a sender whose connections come from another host, a drain does not count the refusals of lanes whose addresses are its own host's, unless all are. [At first it left those lanes out](drain-never-dials-a-local-lane.md).
 
 **Test.** tests/scenes/drain-waits-for-a-sender-with-a-local-lane.

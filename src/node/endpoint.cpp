@@ -334,6 +334,11 @@ node::FailureReport node::FailureReport::of(const Endpoint& endpoint) {
   return endpoint.outbound_.usable() ? endpoint.outbound_->failure_report() : FailureReport();
 }
 
+node::Absence node::FailureReport::absence(const Endpoint& endpoint,
+                                           std::span<const SocketAddress> ignored) {
+  return endpoint.outbound_.usable() ? endpoint.outbound_->absence(ignored) : Absence::from_none;
+}
+
 void node::FailureReport::set_patience(const Endpoint& endpoint, Duration silence) {
   if (endpoint.outbound_.usable()) endpoint.outbound_->set_patience(silence);
 }

@@ -8,7 +8,6 @@
 #include "node/drain/farewells.hpp"
 #include "node/inbound/session.hpp"
 #include "node/node_core.hpp"
-#include "node/outbound/failure_report.hpp"
 #include "node/outbound/outbound.hpp"
 
 namespace stile::node {
@@ -45,16 +44,19 @@ bool can_be_dialled(const Address& address, const Session& session) {
 }
 
 // A lane of another host's may have an address that this one has too, as on loopback or a bridge.
-// Its refusals would be ours. If all are so, they may be ports that this host maps to a container.
-Address without_own_lanes(const Address& address, const Session& session, const Context& context) {
+// It is still dialled, since it may be a port that this host maps to a container.
+std::vector<SocketAddress> find_local_lanes(const Address& address, const Session& session,
+                                            const Context& context) {
   const auto states = context.ports.states();
   const auto is_ours = [&](const SocketAddress& socket) {
     return socket.is_loopback() || states->host.has(socket);
   };
-  if (is_ours({.ip = session.source()})) return address;
-  Address rest = address;
-  std::erase_if(rest.lanes, [&](const LaneAddress& lane) { return is_ours(lane.socket); });
-  return rest.lanes.empty() ? address : rest;
+  std::vector<SocketAddress> found;
+  if (is_ours({.ip = session.source()})) return found;
+  for (const LaneAddress& lane : address.lanes) {
+    if (is_ours(lane.socket)) found.push_back(lane.socket);
+  }
+  return found;
 }
 
 // A process that has ended while a lane was down has left a connection here, until TCP asks.
@@ -66,6 +68,12 @@ void check_on(Session& session) try {
 
 }  // namespace
 
+void Drainer::Sender::note(Absence absence, Instant now) {
+  is_absent = absence == Absence::from_half;
+  if (is_absent) absent_since = std::min(absent_since, now);
+  if (absence == Absence::from_none) absent_since = kNever;
+}
+
 bool Drainer::Sender::is_done(Instant now, bool is_host_mute) const {
   if (answer == Answer::clear) return true;
   if (presence.is_connected) return false;
@@ -76,12 +84,12 @@ bool Drainer::Sender::is_done(Instant now, bool is_host_mute) const {
     // If each of these got the slack below, clients that come and go would never let it end.
     const bool has_only_looked = (came_late || !can_be_told) && !has_had_work;
     if (has_only_looked && !has_answered) return true;
-    const bool will_not_answer = is_absent() || !can_be_told || (is_host_mute && !has_answered);
+    const bool will_not_answer = is_absent || !can_be_told || (is_host_mute && !has_answered);
     if ((has_only_looked || came_too_late) && will_not_answer) return true;
   }
   if (!can_be_told) return presence.sessions == 0;
   // Its host may have gone since it hung up, as a container's does.
-  if (!is_absent()) return presence.sessions == 0 && !presence.was_cut_off;
+  if (!is_absent) return presence.sessions == 0 && !presence.was_cut_off;
   return now - absent_since >= kRefusedUntilGone;
 }
 
@@ -89,7 +97,7 @@ const char* Drainer::Sender::why_awaited() const {
   if (answer == Answer::busy) return "has work for this node";
   if (is_behind_a_firewall) return "cannot be told: it refuses connections, but has spoken since";
   const bool can_be_told = answer != Answer::unable && can_be_dialled;
-  if (presence.is_connected && (!can_be_told || is_absent()))
+  if (presence.is_connected && (!can_be_told || is_absent))
     return "cannot be told, and is still connected";
   if (!can_be_told) return "cannot be told, and has sent work in the last minute";
   return "has not answered";
@@ -149,14 +157,13 @@ std::string Drainer::awaited_work(Node& node) {
   std::string first;
   for (auto& [process, sender] : senders_) {
     if (sender.endpoint) {
-      const bool is_absent = FailureReport::of(*sender.endpoint).is_mostly_absent;
-      sender.absent_since = is_absent ? std::min(sender.absent_since, now) : kNever;
+      sender.note(FailureReport::absence(*sender.endpoint, sender.local_lanes), now);
       const std::uint64_t met = sender.endpoint->peer_incarnation();
       sender.is_replaced |= met != 0 && met != process;
     }
     const auto& host = sender.address.lanes.front().socket.ip;
     if (sender.is_done(now, mute_hosts_.contains(host))) {
-      if (sender.has_been_silent && !sender.has_answered && !sender.is_absent() &&
+      if (sender.has_been_silent && !sender.has_answered && sender.absent_since == kNever &&
           !sender.is_replaced && sender.presence.sessions == 0)
         mute_hosts_.insert(host);
       if (sender.is_asked) sender.endpoint.reset();
@@ -186,14 +193,15 @@ bool Drainer::survey(Node& node) {
     if (!address || address->lanes.empty()) continue;
     const std::uint64_t process = address->incarnation;
     const OriginSnapshot origin = session->describe().snapshot;
-    Sender newcomer{.address = without_own_lanes(*address, *session, context),
+    Sender newcomer{.address = *address,
+                    .local_lanes = find_local_lanes(*address, *session, context),
                     .node = id.node,
                     .can_be_dialled = can_be_dialled(*address, *session),
                     .came_late = began_at_ != kNever,
                     .came_too_late = was_near_its_end_};
     Sender& sender = senders_.try_emplace(process, std::move(newcomer)).first->second;
     sender.has_had_work |= session->has_brought_work();
-    if (origin.connections > 0 && (sender.is_absent() || sender.is_replaced)) check_on(*session);
+    if (origin.connections > 0 && (sender.is_absent || sender.is_replaced)) check_on(*session);
     // It has drained and hung up, so to ask it would only take two seconds.
     if (origin.connections == 0 && commitments->finished.has(process))
       sender.answer = Answer::clear;

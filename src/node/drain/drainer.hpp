@@ -8,10 +8,12 @@
 #include <optional>
 #include <set>
 #include <string>
+#include <vector>
 
 #include "lanes/key_pair.hpp"
 #include "node/completions.hpp"
 #include "node/drain/commitments.hpp"
+#include "node/outbound/failure_report.hpp"
 #include "stile/node.hpp"
 #include "values/time.hpp"
 
@@ -52,6 +54,7 @@ class Drainer {
   /// itself, which it also does to a connection that has fallen silent.
   struct Sender {
     Address address;
+    std::vector<SocketAddress> local_lanes{};  ///< This host would refuse in its place.
     lanes::PublicKey node{};
     bool can_be_dialled = true;  ///< Not if it listens only on the loopback of another host.
     bool came_late = false;      ///< After the drain had begun.
@@ -65,11 +68,12 @@ class Drainer {
     bool has_answered = false;          ///< So it can be asked, and its silence is no firewall's.
     bool has_had_work = false;          ///< More than lookups and pings.
     bool has_lost_a_session = false;    ///< One was cut off and forgotten, since it was last here.
-    Instant absent_since = kNever;      ///< Its lanes refuse, or lead to another process.
+    bool is_absent = false;             ///< Half of its lanes refuse, or lead to another process.
+    Instant absent_since = kNever;      ///< It first was, since any lane last led to it.
     bool is_behind_a_firewall = false;  ///< It has spoken while they did.
     bool is_replaced = false;           ///< A reset has gone on to its successor.
 
-    [[nodiscard]] bool is_absent() const { return absent_since != kNever; }
+    void note(Absence absence, Instant now);
     [[nodiscard]] bool is_done(Instant now, bool is_host_mute) const;
     [[nodiscard]] const char* why_awaited() const;
   };

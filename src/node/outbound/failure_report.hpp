@@ -3,14 +3,22 @@
 
 #include <cstdint>
 #include <optional>
+#include <span>
 
 #include "stile/endpoint.hpp"
 #include "values/time.hpp"
 
 namespace stile::node {
 
+/// How many of a peer's lanes have refused or led elsewhere, since one last led to its process. A
+/// reset begins the count again.
+enum class Absence : std::uint8_t { from_none, from_some, from_half };
+
 struct FailureReport {
   [[nodiscard]] static FailureReport of(const Endpoint& endpoint);
+  /// Lanes at the `ignored` sockets do not count, unless there are no others.
+  [[nodiscard]] static Absence absence(const Endpoint& endpoint,
+                                       std::span<const SocketAddress> ignored);
   /// They give up once `silence` is so long, and the peer is to have a last call before.
   static void set_patience(const Endpoint& endpoint, Duration silence);
 
@@ -20,8 +28,6 @@ struct FailureReport {
   bool has_stalled = false;
   /// Since the process last spoke, every lane has refused a connection, or led to another node.
   bool is_absent = false;
-  /// At least half of them have, and none has led to the process. The others may be down.
-  bool is_mostly_absent = false;
   /// Its `peer_failed` came from a peer that lives, but is of a release before 0.4.
   bool is_outdated = false;
   /// Its `peer_restarted` came from a call to this process, which is only presumed to be the peer.

@@ -164,6 +164,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   [[nodiscard]] protocol::Incarnation expected() const { return lanes_.expected(); }
   [[nodiscard]] protocol::Incarnation last_met() const;
   [[nodiscard]] FailureReport failure_report() const;
+  [[nodiscard]] Absence absence(std::span<const SocketAddress> ignored) const;
   void set_patience(Duration silence);
   /// The one that it works with, unless that may be only a neighbour of the peer. Else unknown.
   [[nodiscard]] protocol::Incarnation sure_process() const;

@@ -64,7 +64,6 @@ FailureReport Outbound::failure_report() const {
   return {.is_forgotten = failure.forgotten,
           .has_stalled = failure.stalled,
           .is_absent = identity_.was_nowhere(),
-          .is_mostly_absent = identity_.is_mostly_nowhere(situation()),
           .is_outdated = is_outdated,
           .presumed = is_presumed ? raw(origin_.last_met()) : 0,
           .advances = origin_.advances(),
@@ -72,6 +71,19 @@ FailureReport Outbound::failure_report() const {
           .made_at = now,
           .is_held = origin_.held_since() != kNever || origin_.is_set_aside(),
           .writes_expire_at = origin_.writes_expire_at()};
+}
+
+Absence Outbound::absence(std::span<const SocketAddress> ignored) const {
+  const std::lock_guard lock(mutex_);
+  PeerIdentity::Situation now = situation();
+  unsigned counted = now.lanes;
+  const auto& lanes = lanes_.address().lanes;
+  for (unsigned at = 0; at < lanes.size(); ++at) {
+    if (std::ranges::count(ignored, lanes[at].socket) > 0) counted &= ~(1U << raw(lanes_.lane(at)));
+  }
+  if (counted != 0) now.lanes = counted;
+  if (identity_.is_mostly_nowhere(now)) return Absence::from_half;
+  return identity_.is_missing() ? Absence::from_some : Absence::from_none;
 }
 
 void Outbound::set_patience(Duration silence) {

@@ -189,9 +189,8 @@ bool PeerIdentity::has_declined_any() const {
 }
 
 bool PeerIdentity::is_mostly_nowhere(const Situation& situation) const {
-  return was_nowhere_ ||
-         (!findings_.empty() && lanes_to(pin_) == 0 &&
-          2 * std::popcount(untried_lanes(situation)) <= std::popcount(situation.lanes));
+  return was_nowhere_ || (is_missing() && 2 * std::popcount(untried_lanes(situation)) <=
+                                              std::popcount(situation.lanes));
 }
 
 bool PeerIdentity::has_tried_every_lane(const Situation& situation) const {

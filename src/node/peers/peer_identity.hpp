@@ -72,7 +72,9 @@ class PeerIdentity {
   [[nodiscard]] bool is_presumed() const { return is_presumed_; }
   [[nodiscard]] bool was_nowhere() const { return was_nowhere_; }
 
-  /// At least half of the lanes have refused or led elsewhere, and none to the pinned process.
+  /// Some lane has refused or led elsewhere, and none to the pinned process.
+  [[nodiscard]] bool is_missing() const { return !findings_.empty() && lanes_to(pin_) == 0; }
+  /// And at least half of them have.
   [[nodiscard]] bool is_mostly_nowhere(const Situation& situation) const;
 
   /// Every lane has led to the pinned process.
