@@ -10,4 +10,4 @@
 
 **Fix.** That wait begins anew only if a lane has led to the process. The sender still counts as gone only while half refuse.
 
-**Test.** tests/scenes/drain-ends-beside-a-dead-senders-dead-lanes.
+**Test.** tests/scenes/drain-ends-beside-a-dead-senders-dead-lane.

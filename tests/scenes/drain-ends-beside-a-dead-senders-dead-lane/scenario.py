@@ -1,4 +1,4 @@
-"""A sender has been killed, and half of its lanes are dead. A drain must take it for gone.
+"""A sender has been killed, and one of its lanes is dead. A drain must take it for gone.
 
 It would otherwise wait until its session ends, 40 s later. In the control no lane is dead.
 """
@@ -20,7 +20,7 @@ input()
 network(2, round_trip=0.1)
 write_settings()
 if not CONTROL:
-    cut(1, [0, 1])
+    cut(1, [1])
 agent, address, handle = start_agent("--config node.toml")
 settings = ["env", "STILE_MOVERS=0", "STILE_CONFIG=node.toml"]
 sender = start(1, *settings, sys.executable, "-Bc", SENDER, address, handle)
