@@ -111,3 +111,21 @@ On eight shared cores, beside other scenes.
 | `broken-mtu-stops-gets`; `uneven-crowd-fails-more-at-30s`; `wrong-key-fails-late` | | 5 of 7; 3 of 6; 6 of 6 |
 
 The jammed machines of a fleet were not run again.
+
+## Repeats
+
+All are of the release build, about twenty at once on six or eight busy cores. The last column is of the code that has the later fixes.
+
+| Failures, of so many runs | Before those fixes | After |
+|---|---|---|
+| Each of seven scenes of jams | None of 30 | None of 16 or 17 |
+| `starved-receiver-keeps-its-senders`, and the new and changed tests of nodes | None of 30 | Not repeated |
+| Each of the six scenes that came with the fixes | | None of 30 |
+| `CongestionRateTimed.ConnectedEndpoints*` | None of 30 | **1 of 30,** as all the others started: 7 handoffs failed |
+| `CongestionRateTimed.FirstContacts*` | None of 30 | None of 30 |
+| `history.EveryPromiseHoldsUnderRealFaults` | None of 4 | Not repeated |
+| `history.EveryPromiseHoldsOnASaturatedNode` | **1 of 3,** seconds after a build had taken every core. Its thread's rate had fallen to a third before the fault | Not repeated |
+| `history.FirstContactsKeep*` | Not repeated | **4 of 40.** None of 28 before `kLoneGap` went from 6 to 7 s, which may be chance |
+
+In those four, one contact stood still for 1.8 to 2.0 s in `peers_stop_beside_a_full_lane`, where 1.75 s is allowed. At least two began within 5 ms of the cut of two lanes, as a queue began on the others. That was not traced.
+The datagram's fuzzer ran 5.8 million inputs with no failure.
