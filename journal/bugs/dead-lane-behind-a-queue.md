@@ -1,6 +1,6 @@
 # Behind a queue that loses nothing, one dead lane stalls or fails a light node's contacts
 
-**Status:** fixed in part: only where datagrams pass. It was never released.
+**Status:** fixed in part: only for one endpoint and one dead lane, where datagrams pass. It was never released.
 
 **Found by** an independent model that tested the new search on real processes.
 
@@ -24,6 +24,7 @@
 Asking early however many peers wait left 56% of a link to work at five times its capacity, where 85% is required.
 In about one run in ten of any of the last variants, one contact of 8,000 loses all its questions and fails. With `kLoneGap` at 6 s that run was the required test's, so 7 s was chosen by that seed and is no better.
 
-**What is left.** A node with several peers waiting still asks late. To a peer that answers no datagram, such a contact takes 2 s, and an outage over its last call fails it.
+**What is left.** A second tester found the stall of 3 to 6 s again with two endpoints to the peer, and with the whole fabric dead. With a dead fabric, an outage of 1.7 s failed 25 of 30 contacts, and with three peers waiting one of 1.25 s failed up to 63 of 90. The old search held in all of these.
+To a peer that answers no datagram, such a contact takes 2 s, and an outage over its last call fails it.
 
 **Test.** `AFirstContactOnADeadLane.IsOnAnotherWithinASecond*`.
