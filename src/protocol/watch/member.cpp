@@ -40,7 +40,10 @@ void Watch::Member::stand(const Standing& standing, Instant now) {
   if (has_joined_ && standing == standing_) return;
   Watch& watch = *watch_;
   const std::lock_guard lock(watch.mutex_);
-  if (!has_joined_ || standing.wanted != standing_.wanted) proved_at_ = answered_at_ = {};
+  // Anybody's signs were no signs of the process that it now wants.
+  const bool has_chosen =
+      standing_.wanted == Incarnation::unknown && standing.wanted != standing_.wanted;
+  if (!has_joined_ || has_chosen) proved_at_ = answered_at_ = {};
   if (standing.since != standing_.since) must_dial_ = false;
   if (standing.is_held && (!has_joined_ || !standing_.is_held)) unseen_since_ = now;
   if (!std::exchange(has_joined_, true)) {
