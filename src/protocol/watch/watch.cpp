@@ -211,6 +211,11 @@ Instant Watch::tend_members(const Pace& pace, Instant now) {
     const bool asks_own = way_ == Way::full && is_dialling_ && at_work_ <= 1 && usable[own] &&
                           asked_at_ < dialled->tried_at;
     wanted_[asks_own ? own : lane_in_turn(usable)] = true;
+    // It has lost that question too, so any of the others may be the only one that works.
+    const bool has_asked_own = unanswered_ == 1 && lanes_[own].asked_at == asked_at_;
+    if (way_ == Way::full && is_dialling_ && !pace.loses && has_asked_own && !asks_own &&
+        asked_at_ > dialled->tried_at)
+      wanted_ |= Lanes(usable).reset(own);
   }
   if (wanted_.none()) return std::min(next, at);
 
