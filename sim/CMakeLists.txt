@@ -53,6 +53,9 @@ add_test(NAME sim.TrialsOfALaneThatCrawlsLeaveTheOthersBusy COMMAND stile-sim --
 add_test(NAME sim.ALaneThatNoLongerNeedsMemoryIsNotBlamed COMMAND stile-sim --first 808986 --seeds 1)
 add_test(NAME sim.NorIsOneThatHasNoneWhileEarlierWorkIsPulled COMMAND stile-sim --weather lists --first 65913 --seeds 1)
 add_test(NAME sim.ASlewedClockMakesNoReportNewer COMMAND stile-sim --first 712549 --seeds 1)
+add_test(NAME sim.NoVerdictOvertakesTheExcuseOfAStop COMMAND stile-sim --first 131390 --seeds 1)
+add_test(NAME sim.NorOfAShorterOne COMMAND stile-sim --first 319880 --seeds 1)
+add_test(NAME sim.SignsOutlastAChangeOfTheProcessThatIsWanted COMMAND stile-sim --first 853493 --seeds 1)
 add_test(NAME sim.ARedialIsNotTheFirstQuestion COMMAND stile-sim --first 946989 --seeds 1)
 add_test(NAME sim.WorkThatWasLostIsNotLeftToFillASlowLink COMMAND stile-sim --weather crawl --first 30479 --seeds 1)
 # These two meet their shortage at the right moment only in the sanitized builds.

@@ -86,6 +86,17 @@ TEST(AFirstContactOnADeadLane, IsOnAnotherWithinASecondBehindAQueueThatLosesNoth
   EXPECT_NE(rig.ends.back().lane, rig.ends.front().lane);
 }
 
+TEST(AFirstContactOnADeadLane, AndOnTheFallbackIfTheWholeFabricIsDead) {
+  using Of = QuestionBudget::Trip::Of;
+  FirstContact rig;
+  rig.own_budget.note_trip({}, {Of::datagram, 0, 100us}, rig.now);
+  rig.own_budget.note_trip({}, {Of::fabric_connect, 0, 50ms}, rig.now);
+  rig.answer_datagrams(Watch::Lanes().set(kFallback), 50ms);
+  rig.begin();
+  rig.advance(800ms);
+  EXPECT_EQ(rig.dials(kFallback), 1U);
+}
+
 TEST(AFirstContactOnADeadLane, IsNotHeldBackByAnothersQueue) {
   for (const unsigned slow : {0, 2}) {
     FirstContact rig;

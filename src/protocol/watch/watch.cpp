@@ -213,11 +213,20 @@ Instant Watch::tend_members(const Pace& pace, Instant now) {
     wanted_[asks_own ? own : lane_in_turn(usable)] = true;
     // It has lost that question too, so any of the others may be the only one that works.
     const bool has_asked_own = unanswered_ == 1 && lanes_[own].asked_at == asked_at_;
-    if (way_ == Way::full && is_dialling_ && !pace.loses && has_asked_own && !asks_own &&
-        asked_at_ > dialled->tried_at)
+    if (way_ == Way::full && is_dialling_ && !pace.loses && pace.gap <= kLoneGap && has_asked_own &&
+        !asks_own && asked_at_ > dialled->tried_at)
       wanted_ |= Lanes(usable).reset(own);
   }
   if (wanted_.none()) return std::min(next, at);
+  // The lanes that answer must not hide one that has come back, and has no such queue.
+  if (way_ == Way::queued && pace.is_rationed && pace.round_trip >= kLapse / 2 && !has_failed_) {
+    for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
+      const bool is_dark = lanes_[lane].owed_since < signed_at_;
+      if (!usable[lane] || !is_dark || now - lanes_[lane].asked_at < kStableAfter) continue;
+      wanted_[lane] = true;
+      break;
+    }
+  }
 
   asked_at_ = now;
   if (unanswered_ < pace.tries) tried_enough_at_ = now;
