@@ -56,8 +56,8 @@ void Origin::note_round_trip(const OriginChannel& channel, Instant asked_at) {
 
 void Origin::heed_watch(Instant now, HasUnreadBytes has_unread_bytes) {
   if (!watched_.take_news() || !watched_.has_joined()) return;
-  // Its timer is next, and may find that we were stopped for most of that silence.
-  if (deadline_ < now - kLapse) return;
+  // Its timer is next, and may find that we were stopped before the two seconds were over.
+  if (deadline_ < std::min(now - kLapse, clock_.unanswered_since() + kPeerDeadline)) return;
   follow_watch(now);
   if (is_silent(now, has_unread_bytes)) {
     fail_unanswered();

@@ -219,7 +219,8 @@ Instant Watch::tend_members(const Pace& pace, Instant now) {
   }
   if (wanted_.none()) return std::min(next, at);
   // The lanes that answer must not hide one that has come back, and has no such queue.
-  if (way_ == Way::queued && pace.is_rationed && pace.round_trip >= kLapse / 2 && !has_failed_) {
+  if (way_ == Way::queued && pace.is_rationed && pace.round_trip >= kLapse / 2 && at_work_ > 0 &&
+      !has_failed_) {
     for (std::size_t lane = 0; lane < lanes_.size(); ++lane) {
       const bool is_dark = lanes_[lane].owed_since < signed_at_;
       if (!usable[lane] || !is_dark || now - lanes_[lane].asked_at < kStableAfter) continue;
