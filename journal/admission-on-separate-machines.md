@@ -69,7 +69,7 @@ That machine still made 14 dials a train. By its log it kept losing sight of its
 ## The third cluster
 
 The second had no d1fd20d7 beside it, and neither had a restart. So the first question stood, for the final code (05611dfc) and d1fd20d7 on one cluster. The latter was built with this benchmark's restart.
-[Sizing](../docs/scale.md#separate-machines) has the figures, of one run each: the split and the restart with the new code, and then the restart and the split with the old.
+[Sizing](older-figures/separate-machines.md) has the figures, of one run each: the split and the restart with the new code, and then the restart and the split with the old.
 
 **The fleet recovers from the split, and d1fd20d7 does not,** though its split was the shorter. But it collapsed far less than on the first cluster, so much of the difference between the first two clusters was their machines.
 

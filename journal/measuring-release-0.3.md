@@ -38,7 +38,7 @@ Medians of each round's ratio to plain sockets, unless a unit is given. Where th
 | Half of 4,096 names are back in | 10 s | 7.3 s | met only with `GOGC=800`, or at the median with a longer lease |
 | Failover is no slower than in 0.2.2 | | A cut: 5.5 ms against 5.2; 43 against 30. A dead port: 36 ms against 39 | met on Zen 3 only, within the noise; a cold peer's was not measured |
 | [The three failures](older-figures/release-0.3.md#three-failures) | All | The stalled backlog ends 14 ms late, where 10 are allowed | missed |
-| Separate machines | 320,000 a second, no living peer failed | [316,000, and a collapse after a split](../docs/scale.md#separate-machines), not measured again | missed |
+| Separate machines | 320,000 a second, no living peer failed | [316,000, and a collapse after a split](older-figures/separate-machines.md), not measured again | missed |
 
 ## What went wrong, and what was chosen
 

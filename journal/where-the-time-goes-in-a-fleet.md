@@ -108,7 +108,7 @@ The medians fell by a third, and the tails cannot be told apart. The price is fo
 
 **Do fewer dials keep the slow machines from jamming, and how does the release's code compare with d1fd20d7, steady and through a split and a restart?** Only the full size has shown the jam, so it takes 128 machines again.
 
-Commit ac8b042b and d1fd20d7 ran in turn, the latter built with today's benchmark. [Sizing](../docs/scale.md#separate-machines) has that comparison. **Fewer dials do not cure the jam.**
+Commit ac8b042b and d1fd20d7 ran in turn, the latter built with today's benchmark. [Sizing](older-figures/separate-machines.md) has that comparison. **Fewer dials do not cure the jam.**
 These machines were worse than the first: bare TCP's p99 was 1.2 s where it had been 49 ms, and each kind of bare run was made once, after the others. So the two tables cannot be compared, and the code between them differs by more than the dials.
 
 | A train | Median, ms | p99, ms | CPU, ms | Dials |
