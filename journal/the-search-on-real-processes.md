@@ -110,7 +110,7 @@ On eight shared cores, beside other scenes.
 | `few-descriptors-outlast-an-outage` | 3 of 8, as recorded earlier | None of 7, which is too few to require it |
 | `broken-mtu-stops-gets`; `uneven-crowd-fails-more-at-30s`; `wrong-key-fails-late` | | 5 of 7; 3 of 6; 6 of 6 |
 
-The jammed machines of a fleet were not run again.
+[The fleet](a-cold-train-at-full-size.md) was run later.
 
 ## Repeats
 
