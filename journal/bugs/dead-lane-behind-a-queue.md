@@ -1,6 +1,6 @@
 # Behind a queue that loses nothing, one dead lane stalls or fails a light node's contacts
 
-**Status:** fixed in part: only for one endpoint and one dead lane, where datagrams pass. It was never released.
+**Status:** fixed in part: only for one endpoint to a peer, where datagrams pass. It was never released.
 
 **Found by** an independent model that tested the new search on real processes.
 
@@ -8,13 +8,15 @@
 
 **Cause.** A node that makes few trips assumes that any queue is full. So it asked no other lane for 1.4 s, while its two seconds ran, and then rested for up to 6 s before it dialled the lane that had answered.
 
-**Fix.** Until that queue is seen to lose packets, a node with one peer waiting asks about a dial that has not connected after 250 ms, on its own lane first. If that question is lost too, and another lane answers, the rest is 250 ms. No contact then took 1.9 s, and none of 40 failed.
+**Fix.** Until that queue is seen to lose packets, a node with one peer waiting asks about a dial that has not connected after 250 ms, on its own lane first. If that question is lost too, all the others are asked, and once one answers the rest is 250 ms. No contact then took 1.9 s, and none of 40 failed.
 
 **What failed.** The assumption is what ends a jam of many light nodes. These are 512 nodes at 80% of a link, after a cut, in `stile-fleet`:
 
 | | Seeds that fail | Seconds to catch up |
 |---|---|---|
 | Before | 0 of 6 | 11 |
+| Never assuming a full way: 0.49 of the link, and 450 failures a run | 6 of 6 | Never |
+| Assuming it after one loss | 6 of 6 | 35 |
 | No rest until a loss is seen | 4 of 6 | 29 |
 | A rest by the queue that was measured | 2 of 6 | 21 |
 | Asking after 250 ms about any step | 3 of 6 | 29 |
@@ -24,7 +26,11 @@
 Asking early however many peers wait left 56% of a link to work at five times its capacity, where 85% is required.
 In about one run in ten of any of the last variants, one contact of 8,000 loses all its questions and fails. With `kLoneGap` at 6 s that run was the required test's, so 7 s was chosen by that seed and is no better.
 
-**What is left.** A second tester found the stall of 3 to 6 s again with two endpoints to the peer, and with the whole fabric dead. With a dead fabric, an outage of 1.7 s failed 25 of 30 contacts, and with three peers waiting one of 1.25 s failed up to 63 of 90. The old search held in all of these.
+**What is left.** A second tester found more, in all of which the old search held:
+
+- With two endpoints to the peer, a third of the contacts still take 3 to 6 s. Cutting the rest short unless its own lane has answered cures that, but turned [the short queue's test](short-queue-barely-catches-up.md) red.
+- With the fabric dead, an outage of 1.7 s that begins within 0.4 s of the contact fails it: 6 of 30, where it was 25. After one of 1.5 s, 3 of 30 took up to 8 s.
+
 To a peer that answers no datagram, such a contact takes 2 s, and an outage over its last call fails it.
 
 **Test.** `AFirstContactOnADeadLane.IsOnAnotherWithinASecond*`.
