@@ -1,12 +1,12 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 37 are open, 106 fixed in part and 818 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 37 are open, 108 fixed in part and 819 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
+- [A dead pod that only a mapped port reaches holds a drain for 48 s](dead-pod-holds-a-drain.md)
 - [Short-lived pods with new addresses keep a drain from ending](pods-keep-a-drain-from-ending.md)
-- [Sixteen seeds in a million miss a deadline or a sound lane](sixteen-seeds-in-a-million.md)
 - [A machine behind a queue of seconds collapses from about 80% of its packet rate](deep-queue-collapses-a-machine.md)
 - [Behind a short queue, a link at 80% barely catches up after a cut](short-queue-barely-catches-up.md)
 - [A long or lossy path that passes only datagrams gives `peer_failed` late](datagrams-alone-put-off-a-failure.md)
@@ -45,6 +45,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [Sixteen seeds in a million miss a deadline or a sound lane](sixteen-seeds-in-a-million.md)
+- [Late and lossy lanes hide clear ones that have come back](lossy-lanes-hide-clear-ones.md)
 - [A sender that was paused in a first contact got peer_restarted from a living peer](paused-first-contact-is-told-of-a-restart.md)
 - [Behind a queue, a living peer that answers no datagram fails with two sound lanes](old-rank-beside-a-new-one-fails.md)
 - [Behind a queue that loses nothing, one dead lane stalls or fails a light node's contacts](dead-lane-behind-a-queue.md)
@@ -156,6 +158,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
+- [A drain took a node on its own host for a living sender's successor](drain-takes-a-neighbour-for-a-successor.md)
 - [A drain never told a sender whose only usable lane looked local](drain-never-dials-a-local-lane.md)
 - [A dead sender with a dead lane held a drain for 48 s](dead-lane-makes-a-dead-sender-hold-a-drain.md)
 - [A node whose thread waited all the time for slow pages stayed on that one thread](quiet-node-serves-slow-pages-on-one-thread.md)

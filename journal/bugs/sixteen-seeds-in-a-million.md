@@ -1,6 +1,6 @@
 # Sixteen seeds in a million miss a deadline or a sound lane
 
-**Status:** three are fixed, and thirteen are open. They were found by the first million seeds of [the watch](../the-new-search.md). No cause of the thirteen has been established.
+**Status:** fixed in part. Thirteen are open. They were found by the first million seeds of [the watch](../the-new-search.md). No cause of the thirteen has been established.
 
 **How it shows.** Only the checkers of time object. No seed has a wrong byte, a broken order, a repeated atomic or a late write.
 

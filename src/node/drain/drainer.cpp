@@ -8,6 +8,7 @@
 #include "node/drain/farewells.hpp"
 #include "node/inbound/session.hpp"
 #include "node/node_core.hpp"
+#include "node/outbound/failure_report.hpp"
 #include "node/outbound/outbound.hpp"
 
 namespace stile::node {
@@ -68,10 +69,23 @@ void check_on(Session& session) try {
 
 }  // namespace
 
-void Drainer::Sender::note(Absence absence, Instant now) {
+const SocketAddress& Drainer::Sender::name() const {
+  const auto own = std::ranges::find_if(address.lanes, [&](const LaneAddress& lane) {
+    return std::ranges::count(local_lanes, lane.socket) == 0;
+  });
+  return (own != address.lanes.end() ? *own : address.lanes.front()).socket;
+}
+
+void Drainer::Sender::look(Instant now) {
+  const Absence absence = FailureReport::absence(*endpoint, local_lanes);
+  const std::uint64_t met = endpoint->peer_incarnation();
   is_absent = absence == Absence::from_half;
   if (is_absent) absent_since = std::min(absent_since, now);
-  if (absence == Absence::from_none) absent_since = kNever;
+  if (absence == Absence::from_none && met == address.incarnation) absent_since = kNever;
+  if (met == 0 || met == address.incarnation) return;
+  // A node of this host is no successor, though it has one of those lanes. So it is asked afresh.
+  is_replaced = local_lanes.empty();
+  if (!is_replaced) endpoint.reset();
 }
 
 bool Drainer::Sender::is_done(Instant now, bool is_host_mute) const {
@@ -156,12 +170,8 @@ std::string Drainer::awaited_work(Node& node) {
   bool is_near_its_end = knows_all && has_finished;
   std::string first;
   for (auto& [process, sender] : senders_) {
-    if (sender.endpoint) {
-      sender.note(FailureReport::absence(*sender.endpoint, sender.local_lanes), now);
-      const std::uint64_t met = sender.endpoint->peer_incarnation();
-      sender.is_replaced |= met != 0 && met != process;
-    }
-    const auto& host = sender.address.lanes.front().socket.ip;
+    if (sender.endpoint) sender.look(now);
+    const auto& host = sender.name().ip;
     if (sender.is_done(now, mute_hosts_.contains(host))) {
       if (sender.has_been_silent && !sender.has_answered && sender.absent_since == kNever &&
           !sender.is_replaced && sender.presence.sessions == 0)
@@ -172,8 +182,7 @@ std::string Drainer::awaited_work(Node& node) {
     ask(node, sender, has_finished);
     is_near_its_end &= sender.came_late && !sender.presence.is_connected;
     if (awaited++ > 0) continue;
-    first = fmt::format("peer {}, which {}", sender.address.lanes.front().socket.to_string(),
-                        sender.why_awaited());
+    first = fmt::format("peer {}, which {}", sender.name().to_string(), sender.why_awaited());
   }
   was_near_its_end_ |= is_near_its_end;
   if (awaited > 1) return fmt::format("{}, and for {} more", first, awaited - 1);

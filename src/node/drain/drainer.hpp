@@ -13,7 +13,6 @@
 #include "lanes/key_pair.hpp"
 #include "node/completions.hpp"
 #include "node/drain/commitments.hpp"
-#include "node/outbound/failure_report.hpp"
 #include "stile/node.hpp"
 #include "values/time.hpp"
 
@@ -73,7 +72,10 @@ class Drainer {
     bool is_behind_a_firewall = false;  ///< It has spoken while they did.
     bool is_replaced = false;           ///< A reset has gone on to its successor.
 
-    void note(Absence absence, Instant now);
+    /// Its first lane that is not local, if it has one.
+    [[nodiscard]] const SocketAddress& name() const;
+    /// At what its endpoint has found.
+    void look(Instant now);
     [[nodiscard]] bool is_done(Instant now, bool is_host_mute) const;
     [[nodiscard]] const char* why_awaited() const;
   };
