@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <atomic>
 #include <utility>
 
@@ -96,9 +97,10 @@ Status Digester::hash_on_host(const Layout& layout, const Shelf& shelf, std::uin
                           lost.load()->name));
 }
 
-// A sum, since copies end in any order. The odd factor tells apart pieces that have changed places.
+// A sum, since copies end in any order. Each term hashes its place too, so none can be exchanged.
 void Digester::add(std::uint64_t position, std::uint64_t checksum) {
-  digests_[position / kChunkBytes - first_] += checksum * (2 * (position % kChunkBytes) + 1);
+  const std::array placed{position, checksum};
+  digests_[position / kChunkBytes - first_] += lanes::checksum(std::as_bytes(std::span(placed)));
 }
 
 void Digester::copy_out(int device, std::uint64_t position, Bytes piece, bool continues) {

@@ -30,6 +30,20 @@ TEST_F(AFetchsSeeds, AreNamedIfTheyDisagree) {
               FailsWith(Errc::invalid_argument, "disagree"));
 }
 
+TEST_F(AFetchsSeeds, DisagreeIfSmallTensorsHaveOnlyChangedPlaces) {
+  const Sizes sizes{{"a", 4}, {"b", 4}, {"c", 4}, {"d", 4}};
+  const auto x = pattern(4, 1);
+  const auto y = pattern(4, 2);
+  Rank one(0, sizes);
+  Rank other(0, sizes);
+  one.tensors = {{"a", x}, {"b", y}, {"c", y}, {"d", x}};
+  other.tensors = {{"a", y}, {"b", x}, {"c", x}, {"d", y}};
+  one.offer();
+  other.offer();
+  EXPECT_THAT(Rank(0, sizes).fetch({one.node.address(), other.node.address()}).wait(),
+              FailsWith(Errc::invalid_argument, "disagree on the bytes of version 1"));
+}
+
 TEST_F(AFetchsSeeds, NeedNotAllLive) {
   const Address dead = Rank().node.address();
   seed.offer();
