@@ -67,12 +67,16 @@ class OwnedOutbox {
         outbox_(must(Outbox::open(*node.node(), must(Address::parse(peer)),
                                   {from_deadline(deadline_s), &bell_->doorbell()}))) {}
 
-  void send(const std::shared_ptr<Sent>& sent, const Memory& memory, std::uint64_t id) {
+  /// `buffer` goes into `kept`, if there is one, before any Python code can learn of its block.
+  void send(const std::shared_ptr<Sent>& sent, const Memory& memory, std::uint64_t id,
+            const py::object& kept, const py::object& buffer) {
     unreaped_.push_back(sent);
     sent->delivery = must(outbox_.send(memory.bytes, id));
     sent->memory = memory;
     sent->among = losses_;
     sent->number = this->sent() - 1;
+    numbered_ = sent->get().number() + 1;
+    if (!kept.is_none()) kept[py::int_(numbered_ - 1)] = buffer;
     reap();
   }
 
@@ -112,21 +116,20 @@ class OwnedOutbox {
     if (flush.error) throw Failure(*flush.error);
   }
 
-  /// False if it has yet to end.
+  /// One more than the number of the last block.
+  [[nodiscard]] std::uint64_t numbered() const { return numbered_; }
+
+  /// False if it has yet to end. It keeps Python's lock, so that `ended_to_` is never behind.
   bool flush_released(UntilReleased& until) {
-    UntilReleased own = until;  // Python's may be read only with its lock.
-    const Status outcome = [&] {
-      const Unlocked unlocked;
-      return outbox_.flush(own, {});
-    }();
-    until = std::move(own);
+    const Status outcome = outbox_.flush(until, {});
     if (!outcome && outcome.error().code() == Errc::try_again) return false;
+    ended_to_ = std::max(ended_to_, until.to.value());
     must(outcome);
     return true;
   }
 
-  /// Whether a flush that has begun has come to its end in that time. Its list is left as it is,
-  /// since to make it anew at each ring would take longer than to send the blocks.
+  /// Whether a flush could end after that time. It speaks for no block, and so lists none, which
+  /// at each ring would take longer than to send them.
   bool await_releases(const UntilReleased& begun, double seconds) {
     UntilReleased unlisted{.from = begun.to.value(), .to = begun.to};
     const Unlocked unlocked;
@@ -134,7 +137,13 @@ class OwnedOutbox {
     return outcome || outcome.error().code() != Errc::try_again;
   }
 
-  [[nodiscard]] auto unreleased() const { return as_pairs(outbox_.unreleased()); }
+  /// From that number on, even if a flush that has ended has listed them.
+  [[nodiscard]] auto unreleased(std::uint64_t from) {
+    UntilReleased ended{.from = from, .to = ended_to_};
+    if (from < ended_to_) std::ignore = outbox_.flush(ended, {});
+    std::ranges::copy(outbox_.unreleased(), std::back_inserter(ended.unreleased));
+    return as_pairs(ended.unreleased);
+  }
 
   /// In a forked child they are the parent's.
   [[nodiscard]] std::optional<Complaint> loss_to_log() {
@@ -165,6 +174,8 @@ class OwnedOutbox {
   Owned<Bell> bell_;
   std::deque<std::shared_ptr<Sent>> unreaped_;
   std::uint64_t reaped_ = 0;
+  std::uint64_t numbered_ = 0;
+  std::uint64_t ended_to_ = 0;  // Of the flushes that wait for releases.
   std::shared_ptr<Losses> losses_ = std::make_shared<Losses>();
   Outbox outbox_;  // Last, so that it is closed before any memory is let go.
 };
@@ -191,7 +202,9 @@ void bind_outbox(py::module_& module) {
     return self.count;
   });
   py::class_<UntilReleased>(module, "UntilReleased")
-      .def(py::init<>())
+      .def(py::init([](std::uint64_t from, std::uint64_t to) {
+        return UntilReleased{.from = from, .to = to};
+      }))
       .def("unreleased", [](const UntilReleased& self) { return as_pairs(self.unreleased); });
   py::class_<OwnedOutbox>(module, "Outbox")
       .def(py::init<const OwnedNode&, std::string_view, double>())
@@ -202,6 +215,7 @@ void bind_outbox(py::module_& module) {
       .def("wait", &OwnedOutbox::wait)
       .def("begin_flush", &OwnedOutbox::begin_flush)
       .def("raise_loss", &OwnedOutbox::raise_loss)
+      .def("numbered", &OwnedOutbox::numbered)
       .def("flush_released", &OwnedOutbox::flush_released)
       .def("await_releases", &OwnedOutbox::await_releases)
       .def("unreleased", &OwnedOutbox::unreleased)

@@ -60,26 +60,29 @@ class _OutboxWork(DroppableWork):
 class _ReleaseFlush:
     """One flush that waits for the receiver. It keeps the buffers that it may have to name."""
 
-    def __init__(self, work: _OutboxWork, kept: dict[int, Buffer]):
-        self._work, self._kept = work, dict(kept)
-        self._plain, self._until = work.core.begin_flush(), _core.UntilReleased()
+    def __init__(self, outbox: Outbox):
+        self._work = work = outbox._work
+        # In this order, since other threads may send, and end flushes, meanwhile.
+        self.end, self._plain = work.core.numbered(), work.core.begin_flush()
+        self._kept = dict(outbox._kept)
+        self._until = _core.UntilReleased(outbox._unreported, self.end)
 
     def wait(self, seconds: float = 0) -> bool:
-        """After `has_ended()`, which begins the flush."""
-        return self._work.core.await_releases(self._until, seconds) and self.has_ended()
+        return self._work.core.await_releases(self._until, seconds)
 
-    def has_ended(self) -> bool:
-        """It lists the unreleased blocks, which takes long if there are many."""
+    def conclude(self, timeout: float | None) -> tuple[bool, Error | None]:
+        """Whether it has ended, and what to raise. It takes long if many blocks are unreleased."""
         try:
             if not self._work.core.flush_released(self._until):
-                return False
+                late = Timeout(f"peer {self._work.peer.lanes[0]}: not released after {timeout} s")
+                return False, self._name_blocks_in(late)
         except Error as error:
             self._end()
-            raise self.name_blocks_in(error) from None
+            return True, self._name_blocks_in(error)
         self._end()
-        return True
+        return True, None
 
-    def name_blocks_in(self, error: Error) -> Error:
+    def _name_blocks_in(self, error: Error) -> Error:
         blocks = self._until.unreleased()
         error.unreleased = [UnreleasedBlock(id, self._kept.get(number)) for number, id in blocks]
         return error
@@ -153,6 +156,7 @@ class Outbox(Closing):
     ):
         self._keeps_buffers, self._most_kept = keep_buffers, _LEAST_KEPT
         self._kept: dict[int, Buffer] = {}
+        self._unreported = 0  # The first block that no flush has told its caller of.
         address, rank = to_address(peer), _priority.to_number(priority)
         core = _core.Outbox(expect_node(node)._core, address.text, float(deadline))
         core.set_priority(rank)
@@ -179,11 +183,10 @@ class Outbox(Closing):
         work, delivery = self._work, Delivery(self)
         if work.core.has_orphaned_loss():
             work.report()
-        work.core.send(delivery._core, borrow(buffer, writable=False), id)
-        if self._keeps_buffers:
-            self._kept[delivery._core.number()] = buffer
-            if len(self._kept) > self._most_kept:
-                self._let_go_of_released()
+        kept = self._kept if self._keeps_buffers else None
+        work.core.send(delivery._core, borrow(buffer, writable=False), id, kept, buffer)
+        if kept and len(kept) > self._most_kept:
+            self._let_go_of_released()
         if work.dropped:  # By a finalizer, in the same garbage as the outbox.
             work.drop()
         return delivery
@@ -198,16 +201,9 @@ class Outbox(Closing):
         Blocks that `Delivery.cancel()` has withdrawn are left out.
         """
         if _awaits_releases(until):
-            released = _ReleaseFlush(self._work, self._kept)
-            try:
-                if released.has_ended() or _waiting.block(released.wait, timeout):
-                    return
-                if released.has_ended():  # So that the error's list is up to date.
-                    return
-            finally:
-                self._let_go_of_released()
-            peer = self._work.peer.lanes[0]
-            raise released.name_blocks_in(Timeout(f"peer {peer}: not released after {timeout} s"))
+            released = _ReleaseFlush(self)
+            _waiting.block(released.wait, timeout)
+            return self._report(released, timeout)
         work, flush = self._work, self._work.core.begin_flush()
         if not _waiting.block(functools.partial(work.has_sent, flush.count()), timeout):
             raise self._timeout(timeout)
@@ -216,13 +212,9 @@ class Outbox(Closing):
     async def flush_async(self, *, until: Until = "arrived") -> None:
         """As `flush()`, for a task."""
         if _awaits_releases(until):
-            released, bell = _ReleaseFlush(self._work, self._kept), self._work.node._bell
-            try:
-                if not released.has_ended():
-                    await _waiting.suspend(bell, released.wait, id(released), 0, polls=True)
-                return
-            finally:
-                self._let_go_of_released()
+            released, bell = _ReleaseFlush(self), self._work.node._bell
+            await _waiting.suspend(bell, released.wait, id(released), 0, polls=True)
+            return self._report(released, None)
         work, flush = self._work, self._work.core.begin_flush()
         count = flush.count()
         await _waiting.suspend(work.node._bell, lambda: work.has_sent(count), id(self), count)
@@ -245,9 +237,22 @@ class Outbox(Closing):
         if hasattr(self, "_work"):  # Unless __init__ raised.
             self._work.drop()
 
+    def _report(self, flush: _ReleaseFlush, timeout: float | None) -> None:
+        has_ended, error = flush.conclude(timeout)
+        self._let_go_of_released()
+        # Last, and with no call, at which Ctrl-C could take the outcome's place.
+        if has_ended and self._unreported < flush.end:
+            self._unreported = flush.end
+        if error is not None:
+            try:
+                raise error from None
+            finally:
+                del error  # Its traceback has this frame.
+
     def _let_go_of_released(self) -> None:
         if numbers := set(self._kept):  # First, since other threads may send meanwhile.
-            for number in numbers.difference(each for each, _ in self._work.core.unreleased()):
+            unreleased = self._work.core.unreleased(self._unreported)
+            for number in numbers.difference(each for each, _ in unreleased):
                 self._kept.pop(number, None)
         self._most_kept = 2 * len(self._kept) + _LEAST_KEPT
 

@@ -1,6 +1,7 @@
 """A sender learns which blocks its receiver has finished with."""
 
 import asyncio
+import contextlib
 import signal
 import subprocess
 import sys
@@ -85,7 +86,81 @@ def test_to_await_a_release_does_not_list_the_backlog_at_each_ring(
         await asyncio.wait_for(flush, PATIENCE_S)
 
     asyncio.run(both())
-    assert len(lists) == 2 and lists[0] > 0 == lists[1]
+    assert lists == [0]
+
+
+def lose_a_block(boxes: Boxes) -> None:
+    outbox, inbox = boxes
+    outbox.send(b"lost", 1).wait(PATIENCE_S)
+    inbox.close()
+
+
+def expect_the_lost_block(outbox: stile.Outbox) -> None:
+    for _ in range(100):  # Enough for it to look which buffers it may let go of.
+        with pytest.raises(stile.Error):
+            outbox.send(b"later", 2).wait(PATIENCE_S)
+    with pytest.raises(stile.Closed) as raised:
+        outbox.flush(PATIENCE_S, until="released")
+    assert raised.value.unreleased == [(1, b"lost")] + 100 * [(2, b"later")]
+    outbox.flush(PATIENCE_S, until="released")
+
+
+@pytest.mark.parametrize("step", ["await_releases", "flush_released", "raise_loss", "unreleased"])
+def test_a_flush_that_is_interrupted_as_it_fails_leaves_its_failure_to_the_next(
+    boxes: Boxes, monkeypatch: pytest.MonkeyPatch, step: str
+) -> None:
+    real = getattr(stile._core.Outbox, step)
+
+    def interrupted(*arguments: object) -> bool:
+        with contextlib.suppress(stile.Error):
+            if real(*arguments) is False:
+                return False
+        raise KeyboardInterrupt
+
+    lose_a_block(boxes)
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(stile._core.Outbox, step, interrupted)
+        boxes[0].flush(PATIENCE_S, until="released")
+    expect_the_lost_block(boxes[0])
+
+
+def test_so_does_a_task_that_is_cancelled_as_it_is_woken(
+    boxes: Boxes, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    real = stile._core.Outbox.await_releases
+
+    async def cancelled() -> None:
+        def cancelling(*arguments: object) -> bool:
+            if has_ended := real(*arguments):
+                flush.cancel()
+            return has_ended
+
+        flush = asyncio.create_task(boxes[0].flush_async(until="released"))
+        with monkeypatch.context() as patch, pytest.raises(asyncio.CancelledError):
+            patch.setattr(stile._core.Outbox, "await_releases", cancelling)
+            await flush
+
+    lose_a_block(boxes)
+    asyncio.run(cancelled())
+    expect_the_lost_block(boxes[0])
+
+
+def test_a_flush_has_the_buffer_of_a_block_whose_send_has_not_returned(
+    boxes: Boxes, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    outbox, inbox = boxes
+    real, named = stile._core.Outbox.send, []
+
+    def send_then_flush(*arguments: object) -> None:
+        real(*arguments)
+        with pytest.raises(stile.Error) as raised:
+            outbox.flush(PATIENCE_S, until="released")
+        named.extend(raised.value.unreleased)
+
+    inbox.close()
+    monkeypatch.setattr(stile._core.Outbox, "send", send_then_flush)
+    outbox.send(b"lost", 1)
+    assert named == [(1, b"lost")]
 
 
 def test_kept_buffers_do_not_pile_up_with_no_flush(boxes: Boxes) -> None:

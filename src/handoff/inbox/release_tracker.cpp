@@ -152,7 +152,7 @@ Status ReleaseTracker::report(const UntilReleased& flush, std::string_view peer)
                               peer, has_unnamed ? "more than the listed " : "", blocks.size(), ids,
                               blocks.size() > kMostInAMessage ? ", ..." : "", meaning(why)));
   }
-  unreported_ = std::max(unreported_, *flush.to);
+  if (flush.from <= unreported_) unreported_ = std::max(unreported_, *flush.to);
   return outcome;
 }
 

@@ -39,7 +39,8 @@ class ReleaseTracker {
   [[nodiscard]] bool holds_any_below(std::uint64_t number) const;
   /// Appends the held and the lost ones with those numbers.
   void list(std::uint64_t from, std::uint64_t to, std::vector<UnreleasedBlock>& blocks) const;
-  /// Ends a flush of which none is held or pending, and whose list has been made.
+  /// Ends a flush of which none is held or pending, and whose list has been made. One that leaves
+  /// out older blocks has not spoken for them, and changes nothing.
   [[nodiscard]] Status report(const UntilReleased& flush, std::string_view peer);
 
  private:
