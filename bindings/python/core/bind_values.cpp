@@ -171,9 +171,8 @@ void bind_memory(py::module_& module) {
   module.def("lock_storage", [](py::handle storage, std::uintptr_t id, std::uintptr_t flag) {
     return lock_storage(storage.ptr(), id, std::bit_cast<bool*>(flag));
   });
-  module.def("fix_storage", [](std::uintptr_t id, std::uintptr_t flag) {
-    fix_storage(id, std::bit_cast<bool*>(flag));
-  });
+  module.def("watch_views",
+             [](py::handle numpy, std::size_t offset) { watch_views(numpy.ptr(), offset); });
   module.def("is_storage_locked", &is_storage_locked);
   module.def("unlock_all_storages", &unlock_all_storages);
   module.def("check_outside_capture", [](std::uintptr_t stream) {

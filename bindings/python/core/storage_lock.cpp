@@ -4,6 +4,7 @@
 
 #include <pybind11/pybind11.h>
 
+#include <bit>
 #include <map>
 #include <utility>
 
@@ -53,6 +54,41 @@ class StorageLock {
   bool is_undone_ = false;
 };
 
+PyMethodDef* own_numpy = nullptr;
+PyTypeObject* tensor_type = nullptr;
+std::size_t flag_offset = 0;
+
+// These two hold nothing that has a destructor, since Python may end a thread inside any call.
+
+/// False if an exception is set. An override's result, which may be anything, has no such base.
+bool fix_storage_of(PyObject* view) {
+  PyObject* const base = PyObject_GetAttrString(view, "base");
+  if (base == nullptr || PyObject_TypeCheck(base, tensor_type) == 0) {
+    PyErr_Clear();
+    Py_XDECREF(base);
+    return true;
+  }
+  PyObject* const storage = PyObject_CallMethod(base, "untyped_storage", nullptr);
+  PyObject* const number = storage != nullptr ? PyObject_GetAttrString(storage, "_cdata") : nullptr;
+  void* const address = number != nullptr ? PyLong_AsVoidPtr(number) : nullptr;
+  if (address != nullptr) {
+    const auto id = reinterpret_cast<std::uintptr_t>(address);
+    if (is_storage_locked(id)) locks().at(id).lock()->leave_turned_off();
+    static_cast<bool*>(address)[flag_offset] = false;
+  }
+  for (PyObject* const each : {number, storage, base}) Py_XDECREF(each);
+  return PyErr_Occurred() == nullptr;
+}
+
+PyObject* watched_numpy(PyObject* tensor, PyObject* arguments, PyObject* keywords) {
+  PyObject* const own = PyCFunction_New(own_numpy, tensor);
+  if (own == nullptr) return nullptr;
+  PyObject* view = PyObject_Call(own, arguments, keywords);
+  Py_DECREF(own);
+  if (view != nullptr && !fix_storage_of(view)) Py_CLEAR(view);
+  return view;
+}
+
 }  // namespace
 
 Memory lock_storage(PyObject* storage, std::uintptr_t id, bool* resizable) {
@@ -66,9 +102,22 @@ bool is_storage_locked(std::uintptr_t id) {
   return locks().contains(id);
 }
 
-void fix_storage(std::uintptr_t id, bool* resizable) {
-  if (is_storage_locked(id)) locks().at(id).lock()->leave_turned_off();
-  *resizable = false;
+// The method stays the same object, and gains no frame of Python's. Subclasses and modes know it by
+// its identity, and torch's compiler would compile such a frame.
+void watch_views(PyObject* numpy, std::size_t offset) {
+  if (own_numpy != nullptr || !Py_IS_TYPE(numpy, &PyMethodDescr_Type)) return;
+  auto& method = *reinterpret_cast<PyMethodDescrObject*>(numpy);
+  static PyMethodDef watched;
+  watched = {method.d_method->ml_name, std::bit_cast<PyCFunction>(&watched_numpy),
+             METH_VARARGS | METH_KEYWORDS, method.d_method->ml_doc};
+  const auto model =
+      py::reinterpret_steal<py::object>(PyDescr_NewMethod(PyDescr_TYPE(numpy), &watched));
+  if (!model) throw py::error_already_set();
+  if (own_numpy != nullptr) return;  // A collection may have let another thread run.
+  tensor_type = PyDescr_TYPE(numpy);
+  flag_offset = offset;
+  method.vectorcall = reinterpret_cast<PyMethodDescrObject*>(model.ptr())->vectorcall;
+  own_numpy = std::exchange(method.d_method, &watched);
 }
 
 bool unlock_all_storages() {

@@ -11,8 +11,10 @@ namespace stile::python {
 /// `resizable` is off. The flag may be null.
 [[nodiscard]] Memory lock_storage(PyObject* storage, std::uintptr_t id, bool* resizable);
 [[nodiscard]] bool is_storage_locked(std::uintptr_t id);
-/// Turns the flag off for good, as torch does when it gives out a NumPy view.
-void fix_storage(std::uintptr_t id, bool* resizable);
+/// torch turns that flag off for good when it gives out a NumPy view, which a lock must not undo
+/// and cannot see. So `numpy`, the method of its C class, tells the locks from now on. The flag is
+/// `offset` bytes from a storage's id. Only the first call counts.
+void watch_views(PyObject* numpy, std::size_t offset);
 /// For a forked child, where no borrower runs. False if there was no lock.
 bool unlock_all_storages();
 

@@ -11,7 +11,7 @@ import threading
 import time
 import traceback
 from collections.abc import Callable, Iterator
-from types import FrameType, MethodType
+from types import FrameType
 from typing import Any
 
 from . import _core, _work
@@ -70,45 +70,8 @@ def _guard_sharing() -> None:
 
 @functools.cache
 def _guard_views() -> None:
-    """`numpy()` turns `resizable` off for good, which a lock must not undo, and cannot see."""
-    kind, offset = sys.modules["torch"].Tensor, _offset_of_resizable()
-    if offset is not None and not hasattr(kind.numpy, "_heeds_stile"):
-        kind.numpy = _Numpy(kind, offset)
-
-
-class _Numpy:
-    """It passes for torch's own method, which is a key in the tables of subclasses and modes."""
-
-    _heeds_stile = True
-
-    def __init__(self, kind: Any, offset: int):
-        self._kind, self._offset, self._own = kind, offset, kind.numpy
-        self._is_traced = getattr(
-            getattr(sys.modules["torch"], "compiler", None), "is_dynamo_compiling", bool
-        )
-        functools.update_wrapper(self, self._own)
-        self.__objclass__ = getattr(self._own, "__objclass__", kind)
-
-    def __call__(self, *arguments: Any, **keywords: Any) -> Any:
-        if self._is_traced() and type(arguments[0]) is self._kind:  # It knows the method by name.
-            return arguments[0].numpy(*arguments[1:], **keywords)
-        view = self._own(*arguments, **keywords)
-        if isinstance(base := getattr(view, "base", None), self._kind):
-            key = base.untyped_storage()._cdata
-            _core.fix_storage(key, key + self._offset)
-        return view
-
-    def __get__(self, tensor: Any, _kind: object = None) -> Any:
-        return self if tensor is None else MethodType(self, tensor)
-
-    def __eq__(self, other: object) -> bool:
-        return other is self or other is self._own
-
-    def __hash__(self) -> int:
-        return hash(self._own)
-
-    def __reduce__(self) -> tuple[Any, ...]:
-        return getattr, (self._kind, "numpy")
+    if (offset := _offset_of_resizable()) is not None:
+        _core.watch_views(sys.modules["torch"]._C._TensorBase.numpy, offset)
 
 
 def _calls_that_share() -> set[FrameType]:

@@ -9,7 +9,7 @@ import stile
 import torch
 import torch.multiprocessing
 from stile import nixl
-from support import MIB, PATIENCE_S, StillOpen, run_program
+from support import MIB, PATIENCE_S, run_program
 
 
 @pytest.mark.parametrize("is_the_first_loan", [False, True])
@@ -54,11 +54,6 @@ def test_a_view_that_is_taken_during_a_loan_keeps_its_tensor_in_place(take: str)
     run_program(source)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=StillOpen,
-    reason="journal/bugs/numpy-view-taken-under-a-region-dangles.md",
-)
 def test_a_view_by_a_method_from_before_the_first_loan_keeps_its_tensor_in_place() -> None:
     source = """
         import stile, torch
@@ -67,8 +62,7 @@ def test_a_view_by_a_method_from_before_the_first_loan_keeps_its_tensor_in_place
             view = to_numpy(tensor)
         print(tensor.untyped_storage().resizable())
     """
-    if run_program(source) != "False\n":
-        raise StillOpen
+    assert run_program(source) == "False\n"
 
 
 def test_a_call_of_numpy_still_compiles_after_a_loan() -> None:
@@ -91,9 +85,6 @@ def test_so_it_does_for_a_subclass() -> None:
     assert double(tensor).tolist() == [2, 2]
 
 
-@pytest.mark.xfail(
-    raises=StillOpen, reason="journal/bugs/wrapped-tensor-numpy-hides-a-subclasss-own.md"
-)
 def test_so_it_does_for_a_subclass_in_one_graph() -> None:
     pytest.importorskip("torch", minversion="2.3")
     source = """
@@ -108,8 +99,20 @@ def test_so_it_does_for_a_subclass_in_one_graph() -> None:
         except torch._dynamo.exc.Unsupported:
             print("raised")
     """
-    if run_program(source, stderr="(?s).*"):
-        raise StillOpen
+    assert run_program(source, stderr="(?s).*") == ""
+
+
+def test_so_it_does_beside_a_break_in_the_graph() -> None:
+    pytest.importorskip("torch", minversion="2.3")
+    with stile.Node() as node:
+        node.register(torch.ones(1024)).revoke()
+
+    def double(tensor: Any) -> Any:
+        doubled = tensor * 2
+        print(end="")
+        return doubled.numpy().tolist()
+
+    assert torch.compile(double, backend="eager")(torch.ones(2)) == [2, 2]
 
 
 def test_a_subclass_keeps_its_own_numpy_whether_its_table_is_older_than_the_first_loan() -> None:
@@ -117,11 +120,11 @@ def test_a_subclass_keeps_its_own_numpy_whether_its_table_is_older_than_the_firs
         import stile, torch
         from unittest import mock
         def make():
-            table = {torch.Tensor.numpy: "its own"}
+            table = {id(torch.Tensor.numpy): "its own"}
             class Subclass(torch.Tensor):
                 @classmethod
                 def __torch_function__(cls, function, *arguments, **keywords):
-                    return table.get(function)
+                    return table.get(id(function))
             return torch.ones(2).as_subclass(Subclass)
         older = make()
         stile.Node().register(torch.ones(1024)).revoke()
