@@ -27,13 +27,11 @@ std::shared_ptr<Tally> Tally::of(const Node& node) {
   return NodeCore::of(node).tally;
 }
 
-void Tally::watch(const void* inbox, std::function<InboxStatus()> status,
-                  bool outlives_the_process) {
+void Tally::watch(const void* inbox, std::function<InboxStatus()> status) {
   const std::lock_guard lock(mutex_);
   if (!status && inbox != inbox_) return;  // Its successor is open already.
   if (inbox_status_) add_totals(earlier_inboxes_, inbox_status_());
   inbox_ = inbox;
-  inbox_outlives_the_process_ = outlives_the_process;
   inbox_status_ = std::move(status);
 }
 
@@ -47,11 +45,6 @@ InboxStatus Tally::inbox_with_predecessors() {
   InboxStatus status = inbox_status_ ? inbox_status_() : InboxStatus();
   add_totals(status, earlier_inboxes_);
   return status;
-}
-
-std::uint64_t Tally::blocks_that_die_with_the_process() {
-  const std::lock_guard lock(mutex_);
-  return inbox_status_ && !inbox_outlives_the_process_ ? inbox_status_().ready : 0;
 }
 
 void Tally::watch_mailbox(std::function<std::size_t()> size) {

@@ -47,14 +47,14 @@ class Tally {
   [[nodiscard]] static std::shared_ptr<Tally> of(const Node& node);
 
   /// It is not called again once this has been given another for the same `inbox`, or nothing.
-  void watch(const void* inbox, std::function<InboxStatus()> status,
-             bool outlives_the_process = false);
+  void watch(const void* inbox, std::function<InboxStatus()> status);
   /// All zeros if there is none.
   [[nodiscard]] InboxStatus inbox();
   /// The same, but its totals include those of the node's earlier inboxes.
   [[nodiscard]] InboxStatus inbox_with_predecessors();
-  /// Those that wait in its inbox, unless a file keeps them.
-  [[nodiscard]] std::uint64_t blocks_that_die_with_the_process();
+  /// Those that wait in any of its inboxes, open or closed, unless a file keeps them.
+  [[nodiscard]] std::uint64_t blocks_that_die_with_the_process() const { return untaken_blocks_; }
+  void add_untaken_blocks(std::int64_t count) { untaken_blocks_ += count; }
   /// For a layer that takes notifications before its program does, and says how many it holds. The
   /// last is not called again once this has been given nothing.
   void watch_mailbox(std::function<std::size_t()> size);
@@ -72,12 +72,12 @@ class Tally {
   TransferHistory history;
 
  private:
+  std::atomic<std::int64_t> untaken_blocks_{0};
   std::mutex workers_mutex_;  // No other is taken under it.
   std::vector<std::weak_ptr<Worker>> workers_;
   std::mutex mutex_;
   const void* inbox_ = nullptr;
   std::function<InboxStatus()> inbox_status_;
-  bool inbox_outlives_the_process_ = false;
   InboxStatus earlier_inboxes_;  // Only the totals.
   std::function<std::size_t()> mailbox_size_;
   std::mutex making_;

@@ -182,6 +182,27 @@ def test_a_drain_that_runs_out_of_time_says_for_what_it_waits(pair: Any) -> None
     assert transfer.done()
 
 
+def test_a_drain_waits_for_blocks_in_an_inbox_that_has_been_closed(
+    pair: Any, tmp_path: Path
+) -> None:
+    drain = [COMMAND, "drain", "--for", "1s", "-s", str(socket := tmp_path / "control")]
+
+    def waits_for(blocks: int) -> bool:
+        done = subprocess.run(drain, capture_output=True, text=True, timeout=PATIENCE_S)
+        assert done.returncode == 1
+        return f"program to take {blocks} blocks and" in done.stderr
+
+    with stile.ControlServer(pair.target, socket), stile.Inbox(pair.target, 4, 64) as inbox:
+        with stile.Outbox(pair.origin, pair.target.address) as outbox:
+            for _ in range(2):
+                outbox.send(b"block")
+        inbox.close()
+        for left in 2, 1:
+            eventually(lambda: waits_for(left))  # noqa: B023
+            inbox.receive(PATIENCE_S).release()
+        command(*drain[1:])
+
+
 @pytest.mark.parametrize("reader", ["agent", "monitor", "agent beside a monitor"])
 def test_a_drain_waits_until_a_nixl_agents_notifications_are_taken(
     reader: str, tmp_path: Path, monkeypatch: pytest.MonkeyPatch

@@ -39,7 +39,8 @@ class ServedStore final : public BlockStore, public CallHandler {
 
   [[nodiscard]] Status serve(Node& node, Persistence persistence) {
     checksum_ = persistence.checksum;
-    const bool is_persistent = static_cast<bool>(persistence.record);
+    is_persistent_ = static_cast<bool>(persistence.record);
+    tally_ = node::Tally::of(node);
     book_ = ReleaseBook::of(node, occupants_.size());
     persistence.record = [this, record = std::move(persistence.record)](const Arrival& block) {
       book_->add(block.name);
@@ -53,9 +54,7 @@ class ServedStore final : public BlockStore, public CallHandler {
       return fail(Errc::invalid_argument, "this node has an inbox already; close that one first");
     }
     serving_ = std::move(*serving);
-    tally_ = node::Tally::of(node);
-    tally_->watch(
-        this, [this] { return *status(); }, is_persistent);
+    tally_->watch(this, [this] { return *status(); });
     return {};
   }
 
@@ -65,7 +64,10 @@ class ServedStore final : public BlockStore, public CallHandler {
     const std::size_t ready = table_.ready();
     const CallResult result =
         table_.handle(caller.address, request, Instant::clock::now(), checksum);
-    if (table_.ready() > ready) must_ring_ = true;
+    if (table_.ready() > ready) {
+      count_untaken(1);
+      must_ring_ = true;
+    }
     return result;
   }
   Doorbell* doorbell_to_ring() noexcept override {
@@ -76,6 +78,7 @@ class ServedStore final : public BlockStore, public CallHandler {
     const std::lock_guard lock(mutex_);
     return readiness().map([this] {
       Arrival block = table_.take();
+      count_untaken(-1);
       Occupant& occupant = occupant_at(block.offset);
       occupant.is_ready = false;
       if (is_draining_) book_->lose(occupant.name, kNever);
@@ -118,6 +121,7 @@ class ServedStore final : public BlockStore, public CallHandler {
     const std::size_t count = table_.ready();
     if (count == 0) return;
     lose_ready(Instant());
+    count_untaken(-static_cast<std::int64_t>(count));
     const Arrival oldest = table_.take();
     lock.unlock();
     const os::Uncancellable uncancellable;
@@ -139,6 +143,9 @@ class ServedStore final : public BlockStore, public CallHandler {
 
   [[nodiscard]] Occupant& occupant_at(std::size_t offset) {
     return occupants_[offset / block_bytes_];
+  }
+  void count_untaken(std::int64_t more) {
+    if (!is_persistent_) tally_->add_untaken_blocks(more);
   }
   void lose_ready(Instant at) {
     for (const Occupant& each : occupants_) {
@@ -170,6 +177,7 @@ class ServedStore final : public BlockStore, public CallHandler {
   SlotTable table_;
   const std::size_t block_bytes_;
   std::vector<Occupant> occupants_;  // The latest of each slot.
+  bool is_persistent_ = false;
   bool is_draining_ = false;
   std::shared_ptr<ReleaseBook> book_;
   std::mutex closing_;
