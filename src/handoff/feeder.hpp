@@ -155,8 +155,9 @@ class Feeder {
   void begin_outage(Instant now) noexcept;
   void end_expired() noexcept;
   [[nodiscard]] bool has_expired_job() const;
+  /// A job that waits for anything but the peer must still learn of its silence.
   [[nodiscard]] bool must_probe() const {
-    return state_ == State::sound && issued_.empty() && gated_ > 0;
+    return state_ == State::sound && issued_.empty() && (gated_ > 0 || !paused_.empty());
   }
 
   // feeder.cpp.

@@ -103,6 +103,24 @@ TEST_F(AFailedPushTimed, CostsOtherEndpointsNothingIfItsOwnResetIsAnswered) {
   EXPECT_EQ(node::NodeCore::of(sender).context->debts.count(), 0U);
 }
 
+TEST_F(AFailedPushTimed, DoesNotPutOffTheDeadlineOfOneThatWaitsForItsReset) {
+  Transfers others(sender);
+  const auto push_by_others = [&] {
+    return must(others.push(receiver.address(), Pages(part(0, 8)), {at(0), 8}));
+  };
+  ASSERT_EQ(outcome_of(push_by_others()), Errc::ok);
+  ASSERT_EQ(outcome_of(push(0, 8)), Errc::ok);
+  must(receiver.inject({}));
+  const Transfer abandoned = push_by_others();
+  std::this_thread::sleep_for(20ms);
+  abandoned.abandon();
+  ASSERT_EQ(outcome_of(abandoned), Errc::cancelled);
+
+  const auto began_at = std::chrono::steady_clock::now();
+  EXPECT_EQ(outcome_of(push(0, 8)), Errc::peer_failed);
+  EXPECT_LT(std::chrono::steady_clock::now() - began_at, 2400ms);  // That wait is 500 ms.
+}
+
 struct AnIdleSender : Sender {
   [[nodiscard]] Errc notify() {
     return outcome_of(must(transfers.push(typed, {}, {}, notifying("release", 600s))));
