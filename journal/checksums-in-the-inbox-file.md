@@ -16,7 +16,7 @@ Blocks of 2 MiB, 16 in flight, from Python through an agent to an attached progr
 | Option | Released, GB/s | This, GB/s | What it leaves |
 |---|---|---|---|
 | Only as the agent stops | | Not built | Nothing is checked after a kill, and damage under a running agent is blessed |
-| Every block, before its answer, outside the table's lock | 2.5, 2.8, 3.7, 4.2 | 1.9, 1.8, 2.5, 2.2 | Nothing |
+| Every block, before its answer, outside the table's lock | 2.5, 2.8, 3.7, 4.2 | 1.9, 1.8, 2.5, 2.2 | [Damage while a block arrives](bugs/damage-under-an-arriving-block.md) |
 | **The same, but put off while programs keep up** | 2.8, 3.2, 3.3, 3.4, 3.4 | 2.6, 2.7, 2.8, 3.3, 4.3 | A kill leaves the last moment's long blocks unchecked |
 
 The runs are noisy: the last row's medians differ by 14%, and four earlier pairs by 8%, though only about one block in twenty was hashed. Blocks of 4 KiB, which always are, went at 19,000 to 25,000 a second in both.

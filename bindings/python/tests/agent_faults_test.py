@@ -15,7 +15,7 @@ from pathlib import Path
 
 import pytest
 import stile
-from support import PATIENCE_S, Interrupt
+from support import PATIENCE_S, Interrupt, StillOpen, eventually
 
 # It notes each block before it releases it, and ends with its input.
 PROGRAM = """
@@ -34,11 +34,11 @@ SENDERS, PROGRAMS = 3, 2
 
 
 class Agent:
-    def __init__(self, folder: Path):
+    def __init__(self, folder: Path, block_bytes: int = 4096):
         self.socket = folder / "inbox"
         self._command = [Path(stile.__file__).parents[2] / "stile", "agent"]
         self._command += ["--inbox", self.socket, "--inbox-slots", "32"]
-        self._command += ["--inbox-block-size", "4096", "--log-level", "off"]
+        self._command += ["--inbox-block-size", str(block_bytes), "--log-level", "off"]
         self._command += ["--region-file", folder / "region", "--region-size", "4096"]
         self._command += ["--control-socket", folder / "control"]
 
@@ -180,6 +180,31 @@ def test_an_interrupt_while_the_agent_is_asked_takes_no_block(agent: Agent) -> N
 
 BOOT_ID = "/proc/sys/kernel/random/boot_id"
 BOOT_ID_AT, BOOT_TIME_AT, BOOT_STAMP_AT = 4096 + 32, 4096 + 80, 4096 + 88  # In the slots' file.
+
+
+# Not strict, since a piece that is sent again can mend the damage.
+@pytest.mark.xfail(raises=StillOpen, reason="journal/bugs/damage-under-an-arriving-block.md")
+def test_damage_under_a_block_that_is_arriving_is_seen(tmp_path: Path) -> None:
+    agent, sent = Agent(tmp_path, block_bytes=1 << 20), b"\xa5" * (1 << 20)
+    agent.start()
+    slots = Path(f"{agent.socket}.slots")
+    try:
+        with stile.Node() as node, stile.Outbox(node, agent.address, deadline=600) as outbox:
+            outbox.send(b"first").wait(PATIENCE_S)
+            node.inject(stile.Fault.STALL, direction=stile.Direction.SENT, after_bytes=128 << 10)
+            delivery = outbox.send(sent)
+            eventually(lambda: sent[:64] in slots.read_bytes())
+            with open(slots, "r+b") as file:
+                os.pwrite(file.fileno(), bytes(8), slots.read_bytes().index(sent[:64]))
+            node.clear_faults()
+            delivery.wait(PATIENCE_S)
+        with stile.Inbox.attach(agent.socket) as inbox, contextlib.suppress(stile.InvalidArgument):
+            inbox.receive(PATIENCE_S).release()
+            with inbox.receive(PATIENCE_S) as block:
+                if block.data != sent:
+                    raise StillOpen
+    finally:
+        agent.end(signal.SIGKILL)
 
 
 def enter_a_new_container(folder: Path) -> None:
