@@ -20,6 +20,7 @@ class Node;
 namespace handoff {
 class BlockStore;
 struct Arrival;
+struct Unseen;
 }  // namespace handoff
 
 struct InboxOptions {
@@ -62,6 +63,8 @@ class Block {
   Status release();
 
  private:
+  friend struct handoff::Unseen;
+
   struct Label {
     std::uint64_t id = 0;
     std::shared_ptr<const Address> sender;

@@ -1,6 +1,7 @@
 #include <pybind11/stl/filesystem.h>
 
 #include "bindings.hpp"
+#include "handoff/inbox/block_store.hpp"
 #include "memory.hpp"
 #include "stile/inbox.hpp"
 
@@ -31,7 +32,9 @@ class OwnedBlock {
   OwnedBlock(const OwnedBlock&) = delete;
   OwnedBlock& operator=(const OwnedBlock&) = delete;
   ~OwnedBlock() {
-    if (is_filled && tenancy_) leave_to_views();
+    if (!is_filled || !tenancy_) return;
+    if (!is_given) handoff::Unseen::abandon(*tenancy_->block);
+    leave_to_views();
   }
 
   void fill(Block block, std::shared_ptr<Pool> pool) {
@@ -61,6 +64,7 @@ class OwnedBlock {
 
   std::uint64_t id = 0;
   bool is_filled = false;
+  bool is_given = false;  ///< To the program, without which it has not been used.
 
  private:
   void leave_to_views() {
@@ -162,6 +166,7 @@ void bind_inbox(py::module_& module) {
   py::class_<OwnedBlock>(module, "Block")
       .def(py::init<>())
       .def_readonly("is_filled", &OwnedBlock::is_filled)
+      .def_readwrite("is_given", &OwnedBlock::is_given)
       .def("label", &OwnedBlock::label)
       .def("memory", &OwnedBlock::memory)
       .def("release", &OwnedBlock::release);

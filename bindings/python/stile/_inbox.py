@@ -147,6 +147,7 @@ class Inbox(Closing):
             block.id, sender, block.offset, block.size_bytes = block._core.label()
             block.sender = _address_of(sender)
             self._jammed_at = None
+            block._core.is_given = True
             return block
         except BaseException:
             if block._core.is_filled:

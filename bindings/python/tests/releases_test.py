@@ -208,6 +208,32 @@ def test_a_program_that_dies_with_a_block_has_not_released_it(tmp_path: Path) ->
         agent.end(signal.SIGKILL)
 
 
+@pytest.mark.parametrize("is_attached", [False, True])
+def test_nor_has_one_that_was_interrupted_before_it_was_given_it(
+    is_attached: bool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def interrupted(_: object) -> None:
+        raise KeyboardInterrupt
+
+    with contextlib.ExitStack() as stack:
+        node = stack.enter_context(stile.Node())
+        if is_attached:
+            (agent := Agent(tmp_path)).start()
+            stack.callback(agent.end, signal.SIGKILL)
+            inbox, address = stile.Inbox.attach(agent.socket), agent.address
+        else:
+            inbox, address = stile.Inbox(node, 8, 64), node.address
+        outbox = stack.enter_context(stile.Outbox(node, address))
+        outbox.send(b"unseen", 7).wait(PATIENCE_S)
+        monkeypatch.setattr(stile._core.Block, "label", interrupted)
+        with pytest.raises(KeyboardInterrupt):
+            inbox.receive(PATIENCE_S)
+        inbox.close()
+        del inbox
+        with pytest.raises(stile.Closed, match="ids 7"):
+            outbox.flush(PATIENCE_S, until="released")
+
+
 def test_under_lane_faults_the_unreleased_blocks_are_named_exactly() -> None:
     count, used, held = 6000, 5950, []
 

@@ -39,7 +39,7 @@ class AttachedStore final : public handoff::BlockStore {
     std::optional<std::size_t> damaged_offset;
     Result<handoff::Arrival> arrival = file_.take(answer->program, damaged_offset);
     if (arrival) tell({Kind::taken});
-    if (damaged_offset) tell({.kind = Kind::abandon, .offset = *damaged_offset});
+    if (damaged_offset) abandon(*damaged_offset);
     if (arrival || arrival.error().code() != Errc::closed) return arrival;
     // An agent answers no more once it has sealed its file to stop.
     if (const Result<LoanAnswer> later = ask(kLongestLook); !later)
@@ -60,6 +60,10 @@ class AttachedStore final : public handoff::BlockStore {
   void release(std::size_t offset) noexcept override {
     file_.note_release(offset / file_.block_bytes());
     releases_.add(offset);
+  }
+
+  void abandon(std::size_t offset) noexcept override {
+    tell({.kind = Kind::abandon, .offset = offset});
   }
 
   Result<InboxStatus> status() override {

@@ -42,7 +42,7 @@ class BlockStore {
   /// Once for each block that was taken.
   virtual void release(std::size_t offset) noexcept = 0;
   /// In its place, if the block's sender must not think that it has been used.
-  virtual void abandon(std::size_t offset) noexcept { release(offset); }
+  virtual void abandon(std::size_t offset) noexcept = 0;
   [[nodiscard]] virtual Result<InboxStatus> status() = 0;
   /// Gives how many blocks are left in it that only this process can receive.
   virtual std::size_t close() = 0;
@@ -53,6 +53,11 @@ class BlockStore {
   [[nodiscard]] virtual Doorbell& doorbell() const = 0;
   /// A sleeper must look again after so long, though the doorbell has not rung.
   [[nodiscard]] virtual Duration longest_sleep() const { return Duration::max(); }
+};
+
+/// For a binding, which can be left with a block that its program has never been given.
+struct Unseen {
+  static void abandon(Block& block) noexcept;
 };
 
 /// For an inbox whose blocks outlive its process.

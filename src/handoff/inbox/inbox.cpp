@@ -36,6 +36,11 @@ Status Block::release() {
   });
 }
 
+void handoff::Unseen::abandon(Block& block) noexcept {
+  if (!block.store_.usable()) return;
+  std::exchange(block.store_, detail::ProcessLocal<BlockStore>(nullptr))->abandon(block.offset());
+}
+
 Inbox::Inbox(std::shared_ptr<handoff::BlockStore> store) : store_(std::move(store)) {}
 
 Inbox& Inbox::operator=(Inbox&& other) noexcept {
