@@ -20,7 +20,7 @@ class Node;
 namespace handoff {
 class BlockStore;
 struct Arrival;
-struct Unseen;
+struct Unused;
 }  // namespace handoff
 
 struct InboxOptions {
@@ -63,7 +63,7 @@ class Block {
   Status release();
 
  private:
-  friend struct handoff::Unseen;
+  friend struct handoff::Unused;
 
   struct Label {
     std::uint64_t id = 0;

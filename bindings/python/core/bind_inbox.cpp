@@ -14,15 +14,20 @@ struct Pool {
   std::size_t kept_by_views = 0;
 };
 
+/// The program is ending for an exception, which is about to drop its blocks.
+bool has_crashed = false;
+
 /// A block stays in its slot for as long as Python has any way to reach its bytes.
 struct Tenancy {
   ~Tenancy() {
     if (is_released) --pool->kept_by_views;
+    if (block && !is_used) handoff::Unused::abandon(*block);
   }
 
   std::shared_ptr<Pool> pool;
   Result<Block> block = fail(Errc::invalid_argument);
   bool is_released = false;
+  bool is_used = false;  ///< Whether its sender may think so, once it has gone.
 };
 
 /// The caller makes it, so that nothing is left to allocate once a block has been taken.
@@ -33,7 +38,7 @@ class OwnedBlock {
   OwnedBlock& operator=(const OwnedBlock&) = delete;
   ~OwnedBlock() {
     if (!is_filled || !tenancy_) return;
-    if (!is_given) handoff::Unseen::abandon(*tenancy_->block);
+    if (has_crashed) tenancy_->is_used = false;
     leave_to_views();
   }
 
@@ -62,9 +67,10 @@ class OwnedBlock {
     leave_to_views();
   }
 
+  void set_used(bool is_used) const { tenancy().is_used = is_used; }
+
   std::uint64_t id = 0;
   bool is_filled = false;
-  bool is_given = false;  ///< To the program, without which it has not been used.
 
  private:
   void leave_to_views() {
@@ -163,10 +169,11 @@ class OwnedInbox {
 }  // namespace
 
 void bind_inbox(py::module_& module) {
+  module.def("note_crash", [] { has_crashed = true; });
   py::class_<OwnedBlock>(module, "Block")
       .def(py::init<>())
       .def_readonly("is_filled", &OwnedBlock::is_filled)
-      .def_readwrite("is_given", &OwnedBlock::is_given)
+      .def_property("is_used", nullptr, &OwnedBlock::set_used)
       .def("label", &OwnedBlock::label)
       .def("memory", &OwnedBlock::memory)
       .def("release", &OwnedBlock::release);

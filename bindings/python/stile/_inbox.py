@@ -2,6 +2,8 @@
 
 from __future__ import annotations
 
+import asyncio
+import atexit
 import contextlib
 import functools
 import logging
@@ -23,9 +25,17 @@ from ._values import Address
 
 # For how long views of released blocks may keep every slot. Another thread may be about to let go.
 _LONGEST_JAM_S = 1
+# These stop a program or a task, and say nothing of the block that it was at.
+_INTERRUPTS = KeyboardInterrupt, SystemExit, asyncio.CancelledError
 
 _log = logging.getLogger("stile")
 _address_of = functools.lru_cache(maxsize=8192)(Address)
+
+
+@atexit.register
+def _look_for_a_crash() -> None:
+    if hasattr(sys, "last_value"):
+        _core.note_crash()
 
 
 class Block(Owner):
@@ -33,6 +43,9 @@ class Block(Owner):
 
     `id` is as it was sent, and `sender` is that node's address. It has `size_bytes`, from `offset`
     on in the inbox's memory.
+
+    Its sender is told that it was not released if Ctrl-C, an exit or a cancellation leaves the
+    `with` block, or if the program ends for an exception while it has the block.
     """
 
     __slots__ = ("_core", "_view", "_released", "id", "sender", "offset", "size_bytes")
@@ -80,8 +93,11 @@ class Block(Owner):
         return self
 
     def __exit__(self, *exception: object) -> None:
-        if not self._released:
-            self.release()
+        if self._released:
+            return
+        if isinstance(exception[1], _INTERRUPTS):
+            self._core.is_used = False
+        self.release()
 
     def __repr__(self) -> str:
         return f"<stile.Block {self.id} of {self.size_bytes} bytes from {self.sender}>"
@@ -147,7 +163,7 @@ class Inbox(Closing):
             block.id, sender, block.offset, block.size_bytes = block._core.label()
             block.sender = _address_of(sender)
             self._jammed_at = None
-            block._core.is_given = True
+            block._core.is_used = True
             return block
         except BaseException:
             if block._core.is_filled:

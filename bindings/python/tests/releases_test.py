@@ -208,6 +208,32 @@ def test_a_program_that_dies_with_a_block_has_not_released_it(tmp_path: Path) ->
         agent.end(signal.SIGKILL)
 
 
+@pytest.mark.parametrize(
+    "end, is_released",
+    [
+        ("raise MemoryError", False),
+        ("with block: raise KeyboardInterrupt", False),
+        ("with block: sys.exit()", False),
+        ("block.release(); raise MemoryError", True),
+        ("with block: raise ValueError", True),
+        ("pass", True),
+    ],
+)
+def test_nor_has_one_that_an_exception_ends(end: str, is_released: bool, tmp_path: Path) -> None:
+    (agent := Agent(tmp_path)).start()
+    source = f"import stile, sys; block = stile.Inbox.attach(sys.argv[1]).receive()\n{end}"
+    try:
+        with stile.Node() as node, stile.Outbox(node, agent.address) as outbox:
+            outbox.send(b"block", 7)
+            program = [sys.executable, "-c", source, agent.socket]
+            subprocess.run(program, capture_output=True, timeout=PATIENCE_S)
+            failure = pytest.raises(stile.Closed, match="ids 7")
+            with contextlib.nullcontext() if is_released else failure:
+                outbox.flush(PATIENCE_S, until="released")
+    finally:
+        agent.end(signal.SIGKILL)
+
+
 @pytest.mark.parametrize("is_attached", [False, True])
 def test_nor_has_one_that_was_interrupted_before_it_was_given_it(
     is_attached: bool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch

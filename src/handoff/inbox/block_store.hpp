@@ -55,8 +55,8 @@ class BlockStore {
   [[nodiscard]] virtual Duration longest_sleep() const { return Duration::max(); }
 };
 
-/// For a binding, which can be left with a block that its program has never been given.
-struct Unseen {
+/// For a binding, which can be left with a block that its program has not used.
+struct Unused {
   static void abandon(Block& block) noexcept;
 };
 

@@ -36,7 +36,7 @@ Status Block::release() {
   });
 }
 
-void handoff::Unseen::abandon(Block& block) noexcept {
+void handoff::Unused::abandon(Block& block) noexcept {
   if (!block.store_.usable()) return;
   std::exchange(block.store_, detail::ProcessLocal<BlockStore>(nullptr))->abandon(block.offset());
 }

@@ -1,0 +1,15 @@
+# Python: a program that died of an exception told senders that it had released its blocks
+
+**Status:** fixed. 0.4.0 has it.
+
+**Found by** an independent model that tested the clients and connectors.
+
+**How it showed.** A program of an agent's inbox held five blocks, and died of an uncaught exception or of Ctrl-C. The sender's released flush succeeded, 6 of 6. After `SIGKILL` it named all five.
+
+**Cause.** To drop a block releases it, and the interpreter's end drops them all.
+
+**Fix.** Blocks that an uncaught exception leaves to the interpreter's end are abandoned, so their senders name them. So is one whose `with` is left by Ctrl-C, an exit or a task's cancellation.
+
+**What stays a release.** Any other drop, and a `with` that an ordinary exception leaves, as the manual of 0.4.0 says. A receiver may reject a block by raising, and its sender would otherwise send it again for ever. That includes an exception that a thread or `multiprocessing` catches for the program, and the unwinding of a C++ stack.
+
+**Test.** `test_nor_has_one_that_an_exception_ends` in bindings/python/tests/releases_test.py.
