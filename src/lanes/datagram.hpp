@@ -28,9 +28,8 @@ struct Datagram {
   SocketAddress name;  ///< For injected faults.
   std::uint64_t watch = 0;
   std::int64_t asked_at_ns = 0;
-  // The answerer's.
-  std::uint64_t incarnation = 0;
-  std::uint64_t lag_ms = 0;  ///< How long its connections are waiting for its threads.
+  std::uint64_t incarnation = 0;  ///< Of whoever sends it.
+  std::uint64_t lag_ms = 0;       ///< How long the answerer's connections wait for its threads.
 
   friend bool operator==(const Datagram&, const Datagram&) = default;
 };

@@ -180,6 +180,7 @@ class Handshake {
   void offer(LinkKind kind);
   /// Likewise, for this connection alone.
   void offer_movers();
+  void offer_goodbye() { add_to_offer(kGoodbye); }
   /// Likewise. The preview is an acceptor's.
   void offer_early_proof(const Preview& preview = {});
   [[nodiscard]] bool awaits_link() const { return step_ == Step::link; }

@@ -26,6 +26,7 @@ class Link {
   void offer(CarrierPort& port, const SocketAddress& local, CarrierPort::Wake wake);
   /// Likewise, as the Handshake's.
   void offer_movers() { handshake_->offer_movers(); }
+  void offer_goodbye() { handshake_->offer_goodbye(); }
   void offer_early_proof(const Preview& preview = {}) { handshake_->offer_early_proof(preview); }
 
   /// Takes the handshake as far as it will go. To be called whenever what

@@ -43,6 +43,9 @@ inline constexpr std::uint64_t kMovers = 1U << 1U;
 inline constexpr std::uint64_t kPageLists = 1U << 5U;
 /// A feature: the acceptor proves itself as soon as it has the dialler's share (handshake.hpp).
 inline constexpr std::uint64_t kEarlyProof = 1U << 6U;
+/// A feature: the dialler says goodbye before its node stops (node/drain/goodbyes.hpp). An acceptor
+/// offers it only while it drains.
+inline constexpr std::uint64_t kGoodbye = 1U << 7U;
 /// What every node from 0.4 on offers, whatever its settings, and no earlier one does. Some of the
 /// promises take both ends, so a node talks to no other.
 inline constexpr std::uint64_t kBaseFeatures = 0b1'1101U | kPageLists;

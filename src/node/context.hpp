@@ -12,7 +12,9 @@
 #include "node/calls/services.hpp"
 #include "node/connection_cap.hpp"
 #include "node/devices/devices.hpp"
+#include "node/drain/goodbyes.hpp"
 #include "node/drain/leaving.hpp"
+#include "node/drain/signs_of_life.hpp"
 #include "node/editions.hpp"
 #include "node/inbound/staging_area.hpp"
 #include "node/inbound/sweeper.hpp"
@@ -56,6 +58,8 @@ struct Context {
   lanes::Keyring keyring;
   std::optional<lanes::LocalUsers> local_users;  ///< Who is admitted, if there is no key to tell.
   Leaving leaving;
+  Goodbyes goodbyes;
+  SignsOfLife signs_of_life;
   Editions editions;
   PortTable ports;
   RdmaPorts rdma;

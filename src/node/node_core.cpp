@@ -221,6 +221,7 @@ NodeCore::NodeCore()
 NodeCore::~NodeCore() {
   const os::Uncancellable uncancellable;
   context->stopping.request_stop();
+  context->goodbyes.say(context);
   drainer_.reset();
   keeper_.reset();
   keys.stop();

@@ -77,34 +77,51 @@ const SocketAddress& Drainer::Sender::name() const {
 }
 
 void Drainer::Sender::look(Instant now) {
-  const Absence absence = FailureReport::absence(*endpoint, local_lanes);
-  const std::uint64_t met = endpoint->peer_incarnation();
-  is_absent = absence == Absence::from_half;
+  const std::optional<Error> error = endpoint->error();
+  is_absent = FailureReport::absence(*endpoint, local_lanes) == Absence::from_half;
   if (is_absent) absent_since = std::min(absent_since, now);
-  if (absence == Absence::from_none && met == address.incarnation) absent_since = kNever;
-  if (met == 0 || met == address.incarnation) return;
-  // A node of this host is no successor, though it has one of those lanes. So it is asked afresh.
-  is_replaced = local_lanes.empty();
-  if (!is_replaced) endpoint.reset();
+  if (const std::uint64_t met = endpoint->peer_incarnation();
+      met != 0 && met != address.incarnation) {
+    // A node of this host is no successor, though it has one of those lanes. So it is asked afresh.
+    is_replaced = local_lanes.empty();
+    if (!is_replaced) endpoint.reset();
+  } else if (!is_absent) {
+    if (error && error->code() == Errc::peer_failed) absent_since = kNever;
+  } else if (now - absent_since >= kRefusedUntilGone && !is_absent_for_good()) {
+    // An endpoint remembers a refusal through the silence that follows it.
+    endpoint.reset();
+  }
 }
 
-bool Drainer::Sender::is_done(Instant now, bool is_host_mute) const {
+bool Drainer::Sender::is_absent_for_good() const {
+  return is_absent && absent_since <= opened_at - kRefusedUntilGone;
+}
+
+void Drainer::Sender::hear(const Presence& found, const SignsOfLife::Signs& signs, Instant now) {
+  const Instant heard_at = found.received_bytes > presence.received_bytes
+                               ? now
+                               : std::max(signs.answered_at, signs.asked_at);
+  is_behind_a_firewall |= absent_since <= heard_at - kLastWords;
+  if (has_had_work && !presence.is_connected && signs.asked_at != Instant())
+    seeks_until = signs.asked_at + protocol::kSessionKept;
+  presence = found;
+}
+
+bool Drainer::Sender::is_done(Instant now) const {
   if (answer == Answer::clear) return true;
   if (presence.is_connected) return false;
   if (is_replaced) return true;
-  if (is_behind_a_firewall && has_had_work) return presence.sessions == 0;
+  const bool has_stayed_away = presence.sessions == 0 && now >= seeks_until;
+  if (is_behind_a_firewall && (has_had_work || has_answered)) return has_stayed_away;
   const bool can_be_told = answer != Answer::unable && can_be_dialled;
-  if (!presence.was_cut_off) {
-    // If each of these got the slack below, clients that come and go would never let it end.
-    const bool has_only_looked = (came_late || !can_be_told) && !has_had_work;
-    if (has_only_looked && !has_answered) return true;
-    const bool will_not_answer = is_absent || !can_be_told || (is_host_mute && !has_answered);
-    if ((has_only_looked || came_too_late) && will_not_answer) return true;
-  }
-  if (!can_be_told) return presence.sessions == 0;
+  // Pings and lookups are no work, and those that come and go must not keep it from ending.
+  const bool has_only_looked = (came_late || !can_be_told) && !has_had_work;
+  if (has_only_looked && !presence.was_cut_off && (!has_answered || is_absent || !can_be_told))
+    return true;
+  if (!can_be_told) return has_stayed_away;
   // Its host may have gone since it hung up, as a container's does.
-  if (!is_absent) return presence.sessions == 0 && !presence.was_cut_off;
-  return now - absent_since >= kRefusedUntilGone;
+  if (!is_absent) return has_stayed_away && !presence.was_cut_off;
+  return is_absent_for_good();
 }
 
 const char* Drainer::Sender::why_awaited() const {
@@ -167,24 +184,17 @@ std::string Drainer::awaited_work(Node& node) {
       now - began_at_ >= Farewells::kSettling && !has_own_work(NodeCore::of(node));
 
   std::size_t awaited = 0;
-  bool is_near_its_end = knows_all && has_finished;
   std::string first;
   for (auto& [process, sender] : senders_) {
     if (sender.endpoint) sender.look(now);
-    const auto& host = sender.name().ip;
-    if (sender.is_done(now, mute_hosts_.contains(host))) {
-      if (sender.has_been_silent && !sender.has_answered && sender.absent_since == kNever &&
-          !sender.is_replaced && sender.presence.sessions == 0)
-        mute_hosts_.insert(host);
+    if (sender.is_done(now)) {
       if (sender.is_asked) sender.endpoint.reset();
       continue;
     }
     ask(node, sender, has_finished);
-    is_near_its_end &= sender.came_late && !sender.presence.is_connected;
     if (awaited++ > 0) continue;
     first = fmt::format("peer {}, which {}", sender.name().to_string(), sender.why_awaited());
   }
-  was_near_its_end_ |= is_near_its_end;
   if (awaited > 1) return fmt::format("{}, and for {} more", first, awaited - 1);
   if (awaited == 1) return first;
   if (!knows_all) return kSlowPage;
@@ -206,12 +216,11 @@ bool Drainer::survey(Node& node) {
                     .local_lanes = find_local_lanes(*address, *session, context),
                     .node = id.node,
                     .can_be_dialled = can_be_dialled(*address, *session),
-                    .came_late = began_at_ != kNever,
-                    .came_too_late = was_near_its_end_};
+                    .came_late = began_at_ != kNever};
     Sender& sender = senders_.try_emplace(process, std::move(newcomer)).first->second;
     sender.has_had_work |= session->has_brought_work();
     if (origin.connections > 0 && (sender.is_absent || sender.is_replaced)) check_on(*session);
-    // It has drained and hung up, so to ask it would only take two seconds.
+    // It has drained or said goodbye, and has hung up.
     if (origin.connections == 0 && commitments->finished.has(process))
       sender.answer = Answer::clear;
     Presence& presence = found[process];
@@ -225,9 +234,7 @@ bool Drainer::survey(Node& node) {
     sender.has_lost_a_session |= context.roster.take_cut_off(sender.node);
     sender.has_lost_a_session &= !presence.is_connected;
     presence.was_cut_off |= sender.has_lost_a_session;
-    sender.is_behind_a_firewall |= presence.received_bytes > sender.presence.received_bytes &&
-                                   sender.absent_since <= clock_now() - kLastWords;
-    sender.presence = presence;
+    sender.hear(presence, context.signs_of_life.take(process), clock_now());
   }
   return knows_all;
 }
@@ -242,14 +249,17 @@ void Drainer::take_answers() {
                     : status == Errc::ok        ? Answer::clear
                     : status == Errc::try_again ? Answer::busy
                                                 : Answer::unable;
-    (done.ok() ? sender.has_answered : sender.has_been_silent) = true;
-    sender.is_behind_a_firewall &= !done.ok();
+    if (!done.ok()) continue;
+    sender.has_answered = true;
+    sender.is_behind_a_firewall = false;
+    sender.absent_since = kNever;
   }
 }
 
 void Drainer::ask(Node& node, Sender& sender, bool has_finished) {
   if (sender.is_asked || sender.answer == Answer::unable || !sender.can_be_dialled) return;
   if (!sender.endpoint) {
+    sender.opened_at = clock_now();
     auto outbound =
         Outbound::open(NodeCore::of(node).context,
                        PeerLanes(sender.address, PeerLanes::Purpose::farewell), completions_);
@@ -257,9 +267,8 @@ void Drainer::ask(Node& node, Sender& sender, bool has_finished) {
     sender.endpoint.emplace(std::move(outbound));
   }
   if (sender.endpoint->error() && !sender.endpoint->reset()) return;
-  static constexpr std::byte kFinished{1};
-  const Call call{.service = kFarewellService, .request = {&kFinished, has_finished ? 1U : 0U}};
-  sender.is_asked = sender.endpoint->call(call, Tag{sender.address.incarnation}).has_value();
+  const Tag tag{sender.address.incarnation};
+  sender.is_asked = sender.endpoint->call(farewell(has_finished), tag).has_value();
 }
 
 }  // namespace stile::node

@@ -6,13 +6,13 @@
 #include <map>
 #include <mutex>
 #include <optional>
-#include <set>
 #include <string>
 #include <vector>
 
 #include "lanes/key_pair.hpp"
 #include "node/completions.hpp"
 #include "node/drain/commitments.hpp"
+#include "node/drain/signs_of_life.hpp"
 #include "stile/node.hpp"
 #include "values/time.hpp"
 
@@ -57,26 +57,30 @@ class Drainer {
     lanes::PublicKey node{};
     bool can_be_dialled = true;  ///< Not if it listens only on the loopback of another host.
     bool came_late = false;      ///< After the drain had begun.
-    bool came_too_late = false;  ///< After it would have ended, but for latecomers that hung up.
     Presence presence{};
 
     std::optional<Endpoint> endpoint{};
+    Instant opened_at{};  ///< That endpoint was, so it has found nothing older.
     Answer answer = Answer::none;
     bool is_asked = false;
-    bool has_been_silent = false;
     bool has_answered = false;          ///< So it can be asked, and its silence is no firewall's.
     bool has_had_work = false;          ///< More than lookups and pings.
     bool has_lost_a_session = false;    ///< One was cut off and forgotten, since it was last here.
     bool is_absent = false;             ///< Half of its lanes refuse, or lead to another process.
-    Instant absent_since = kNever;      ///< It first was, since any lane last led to it.
+    Instant absent_since = kNever;      ///< It first was, since it last was found not to be.
     bool is_behind_a_firewall = false;  ///< It has spoken while they did.
     bool is_replaced = false;           ///< A reset has gone on to its successor.
+    Instant seeks_until{};              ///< It has asked after this node, with no connection to it.
 
     /// Its first lane that is not local, if it has one.
     [[nodiscard]] const SocketAddress& name() const;
     /// At what its endpoint has found.
     void look(Instant now);
-    [[nodiscard]] bool is_done(Instant now, bool is_host_mute) const;
+    /// Takes what its sessions and its datagrams have shown since the last time.
+    void hear(const Presence& found, const SignsOfLife::Signs& signs, Instant now);
+    /// It was absent, and was found so again by dials that began two seconds later.
+    [[nodiscard]] bool is_absent_for_good() const;
+    [[nodiscard]] bool is_done(Instant now) const;
     [[nodiscard]] const char* why_awaited() const;
   };
 
@@ -89,9 +93,6 @@ class Drainer {
 
   std::mutex mutex_;
   Instant began_at_ = kNever;
-  bool was_near_its_end_ = false;
-  /// Each has had a sender that hung up, and was asked in vain until its sessions ended.
-  std::set<decltype(SocketAddress::ip)> mute_hosts_;
   std::shared_ptr<Completions> completions_;
   std::map<std::uint64_t, Sender> senders_;  // By process.
 };

@@ -35,6 +35,11 @@ std::set<std::uint64_t> processes_with_operations(const Roster& roster) {
 
 }  // namespace
 
+Call farewell(bool has_finished) {
+  static constexpr std::byte kFinished{1};
+  return {.service = kFarewellService, .request = {&kFinished, has_finished ? 1U : 0U}};
+}
+
 CallResult Farewells::handle(const Caller& caller, Bytes request) noexcept try {
   const std::uint64_t process = caller.address.incarnation;
   commitments_->hear_farewell(process);
@@ -44,6 +49,7 @@ CallResult Farewells::handle(const Caller& caller, Bytes request) noexcept try {
   Asker& asker = askers_.try_emplace(process, Asker{now}).first->second;
   asker.last_at = now;
   if (now >= look_at_) set_timer(look_at_ = now + kBetweenLooks);
+  if (asker.is_clear) context_.goodbyes.settle(process);
   return {.status = std::exchange(asker.is_clear, false) ? Errc::ok : Errc::try_again};
 } catch (const std::bad_alloc&) {
   return {.status = Errc::try_again};

@@ -78,6 +78,7 @@ InboundConnection::InboundConnection(Context& context, lanes::Socket socket, uns
                 std::shared_ptr<const ports::Host>(own, &own->host));
   offer_rdma();
   offer_movers(remote_);
+  if (context.leaving.is_self()) link_->offer_goodbye();
   hello_->reserved = context.roster.session_ids().reserve();
   link_->offer_early_proof(
       std::bit_cast<lanes::Preview>(protocol::wire::Preview{hello_->reserved, os::boot_time()}));

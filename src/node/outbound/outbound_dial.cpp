@@ -122,6 +122,7 @@ bool OutboundConnection::dial() {
                 context_.faults, path, sought);
   offer_rdma();
   offer_movers(dialled_);
+  if (!endpoint_->is_farewell()) link_->offer_goodbye();
   link_->offer_early_proof();
   link_->gather_writes();
   link_->service();
@@ -207,6 +208,11 @@ bool OutboundConnection::meet(const lanes::Answerer& answerer) {
     if (channel_.is_closed()) return false;
     moved_ = has_moved(origin);
     if (moved_ || !origin.meet(channel_, answerer)) return false;
+    if ((link_->features() & lanes::kGoodbye) != 0) {
+      Address peer = origin.peer_lanes().within_reach(answerer.address);
+      peer.incarnation = answerer.address.incarnation;
+      context_.goodbyes.owe(std::move(peer));
+    }
     if (const Instant greeted_at = channel_.dial.greeted_at();
         greeted_at != kNever && !origin->is_connected())
       context_.delays.observe(clock_now() - greeted_at, clock_now());

@@ -238,6 +238,11 @@ void Lookout::answer(unsigned lane, lanes::Verified question, DatagramSocket::Wa
   if (is_lost(FaultDirection::received, lane, datagram.name) ||
       is_lost(FaultDirection::sent, lane, datagram.name))
     return;
+  // Its ports are about to refuse, and a drain would take an answer for a sign of a firewall.
+  if (context_.stopping.stop_requested()) return;
+  const Instant now = clock_now();
+  if (context_.leaving.is_self())
+    context_.signs_of_life.note(datagram.incarnation, &SignsOfLife::Signs::asked_at, now);
   // As a connection would, it answers by the lane's own card if it came in by that.
   const auto own = context_.ports.states();
   if (lane >= own->ports.size() || own->ports[lane].binding != ports::Binding::always ||
@@ -246,7 +251,6 @@ void Lookout::answer(unsigned lane, lanes::Verified question, DatagramSocket::Wa
   datagram.kind = Datagram::Kind::answer;
   datagram.incarnation = protocol::raw(context_.incarnation);
   // Otherwise the asker would blame the path for dials that get nowhere.
-  const Instant now = clock_now();
   const bool dials_wait = now - dials_waited_at_.load(std::memory_order_relaxed) < protocol::kLapse;
   const Duration lag = std::max<Duration>(context_.scheduler.lag(now),
                                           dials_wait ? protocol::kFabricGrace : Duration());
@@ -264,6 +268,8 @@ void Lookout::handle_answer(const Datagram& answer) {
     post = &*found;
   }
   if (is_lost(FaultDirection::received, answer.own_lane, post->peer_.lanes.front().socket)) return;
+  if (context_.leaving.is_self())
+    context_.signs_of_life.note(answer.incarnation, &SignsOfLife::Signs::answered_at, clock_now());
   constexpr std::uint64_t kLongestLagMs = protocol::kPeerDeadline / std::chrono::milliseconds(1);
   post->watch.handle_answer(
       {.lane = answer.lane,
@@ -306,7 +312,8 @@ void Lookout::ask(const Post& post, protocol::Watch::Lanes lanes, Instant now) {
                             .own_lane = static_cast<std::uint8_t>(*partner),
                             .name = context_.editions.current().identity.name(),
                             .watch = post.number_,
-                            .asked_at_ns = now.time_since_epoch().count()};
+                            .asked_at_ns = now.time_since_epoch().count(),
+                            .incarnation = protocol::raw(context_.incarnation)};
     send(lanes::sign(question, keys().front().key), *way, *partner);
   }
 }
