@@ -163,6 +163,7 @@ class ADrainNearItsEnd : public Maintenance {
       Endpoint line = client.connect(target.address());
       must(line.get(word, at, Tag{}));
       EXPECT_EQ(client.completions().wait(kPatience).value().code, Errc::ok);
+      must(client.inject({.action = FaultAction::kill}));  // So it says no goodbye.
     }
     await_hang_ups();
     EXPECT_EQ(code_of(target.drain(3 * node::Farewells::kSettling)), Errc::try_again);
@@ -452,17 +453,34 @@ TEST_F(AMuteSender, ButNotIfItWasCutOff) {
   EXPECT_THAT(target.drain(500ms), FailsWith(Errc::try_again, "has not answered"));
 }
 
-// Or a health check from behind a firewall would keep it from ever ending.
-TEST_F(AMuteSender, IsNotAwaitedNearTheEndIfAnotherOfItsHostHasBeenInVain) {
+TEST_F(AMuteSender, IsAwaitedThoughAnotherOfItsHostHasBeenInVain) {
   const auto get = [&](Endpoint& line) { return line.get(word, at, Tag{}); };
   const auto failures = [&] { return target.snapshot().counters.peer_failures; };
   EXPECT_EQ(code_of(target.drain(0s)), Errc::try_again);
   hang_up_after(get);
   await("a call has had no answer", [&] { return !target.drain(100ms) && failures() > 0; });
   forget_its_sessions();
-  sender = must(Node::start(hidden));
+  const std::optional<Node> earlier = std::exchange(sender, must(Node::start(hidden)));
   hang_up_after(get);
+  EXPECT_THAT(target.drain(3s), FailsWith(Errc::try_again, "has not answered"));
+}
+
+// Or a health check from behind a firewall would keep it from ever ending.
+TEST_F(AMuteSender, IsNotAwaitedOnceItHasSaidGoodbye) {
+  EXPECT_EQ(code_of(target.drain(0s)), Errc::try_again);
+  hang_up_after([&](Endpoint& line) { return line.get(word, at, Tag{}); });
+  sender.reset();
   EXPECT_THAT(target.drain(10s), Succeeds());
+}
+
+TEST_F(Maintenance, NobodySaysGoodbyeToANodeThatIsNotDraining) {
+  Address gone;
+  {
+    Node client = must(Node::start({}));
+    must(client.published(target.address()));
+    gone = client.address();
+  }
+  EXPECT_FALSE(node::NodeCore::of(target).context->leaving.has(gone.incarnation));
 }
 
 // As if a firewall answered for it.

@@ -11,9 +11,11 @@ from rig import CONTROL, cut, network, sh, verdict
 from rig_drains import STILE, drain, start, start_agent
 
 SENDER = """
-import sys, stile
+import sys, time, stile
 outbox = stile.Outbox(stile.Node(stile.Config.from_environment()), sys.argv[1], deadline=30)
 sends = [outbox.send(bytes(1000), id=n) for n in range(8)]
+while outbox.state is not stile.TransferState.HELD:
+    time.sleep(0.01)
 print(flush=True)
 input()
 print(outbox.pending, flush=True)
