@@ -14,6 +14,7 @@
 #include <thread>
 
 #include "address_forms.hpp"
+#include "goodbye.hpp"
 #include "link_verdict.hpp"
 #include "peer_version.hpp"
 #include "stile/node.hpp"
@@ -120,6 +121,7 @@ Result<std::string> ping_lane(Config config, const Result<LaneConfig>& from, con
     }
     times_ms.push_back(time->count());
   }
+  say_goodbye(*node, endpoint);
   endpoint.close();
   if (auto same = check_who_answers(*node, peer, to, *first); !same)
     return tl::unexpected(same.error());
@@ -134,7 +136,8 @@ Result<std::string> ping_lane(Config config, const Result<LaneConfig>& from, con
 /// others. If an endpoint with the `whole` address fails, no lane is of any use.
 void check_whole_address(Node& node, Endpoint& whole, std::vector<Result<std::string>>& lanes) {
   if (std::ranges::none_of(lanes, &Result<std::string>::has_value)) return;
-  if (whole.ping(Tag{}) && node.completions().wait(kForever).value().ok()) return;
+  if (whole.ping(Tag{}) && node.completions().wait(kForever).value().ok())
+    return say_goodbye(node, whole);
   const EndpointSnapshot state = node.snapshot().endpoints.at(0);
   for (std::size_t at = 0; at < std::min(lanes.size(), state.lanes.size()); ++at) {
     const std::string& error = state.lanes[at].last_error;
@@ -212,8 +215,13 @@ std::vector<Result<LinkFigures>> probe_lanes(const Config& config, const Snapsho
       Config alone = config;
       alone.lanes = {from};
       alone.io_threads = 0;
-      return Node::start(alone).and_then(
-          [&](Node node) { return probe_link(node, peer.lanes[at].socket); });
+      return Node::start(alone).and_then([&](Node node) {
+        const SocketAddress& to = peer.lanes[at].socket;
+        Result<LinkFigures> link = probe_link(node, to);
+        Endpoint endpoint = node.connect({.lanes = {{to}, {to}}});
+        if (link) say_goodbye(node, endpoint);
+        return link;
+      });
     };
     links.push_back(pings[at]
                         ? way_out(config, ours, ours.endpoints.at(0).lanes[at]).and_then(probe)

@@ -11,6 +11,7 @@
 #include "node/calls/version_handler.hpp"
 #include "node/drain/drainer.hpp"
 #include "node/drain/farewells.hpp"
+#include "node/drain/goodbye_handler.hpp"
 #include "node/outbound/outbound.hpp"
 #include "os/cores.hpp"
 #include "os/descriptors.hpp"
@@ -187,6 +188,7 @@ Result<std::unique_ptr<NodeCore>> NodeCore::start(Config config, Directory::Star
   std::ignore = context.services->add(Service::keys, context.regions->issued_keys());
   std::ignore = context.services->add(Service::intake, core->intake_);
   std::ignore = context.services->add(kFarewellService, *core->farewells_);
+  std::ignore = context.services->add(kGoodbyeService, *core->goodbye_handler_);
   std::ignore = context.services->add(kVersionService, version_handler());
   core->directory->begin(raw(context.incarnation), directory);
 
@@ -216,6 +218,7 @@ Result<std::unique_ptr<NodeCore>> NodeCore::start(Config config, Directory::Star
 NodeCore::NodeCore()
     : drainer_(std::make_unique<Drainer>(std::shared_ptr<Leaving>(context, &context->leaving))) {
   farewells_ = std::make_shared<Farewells>(*context, tally, drainer_->commitments);
+  goodbye_handler_ = std::make_unique<GoodbyeHandler>(drainer_->commitments);
 }
 
 NodeCore::~NodeCore() {

@@ -20,6 +20,7 @@ namespace stile::node {
 
 class Drainer;
 class Farewells;
+class GoodbyeHandler;
 
 class NodeCore {
  public:
@@ -55,6 +56,7 @@ class NodeCore {
   IntakeHandler intake_{*context->notifications, *tally};
   std::unique_ptr<PortKeeper> keeper_;
   std::shared_ptr<Farewells> farewells_;
+  std::unique_ptr<GoodbyeHandler> goodbye_handler_;
   std::unique_ptr<Drainer> drainer_;
 };
 

@@ -334,6 +334,20 @@ TEST_F(Maintenance, ButAPeerThatHasStoppedIsKnownForThatThoughALaneIsDown) {
   EXPECT_THAT(target.drain(kPatience), Succeeds());
 }
 
+TEST_F(Maintenance, OrAllButOneAre) {
+  must(Node::start({}).and_then([&](Node gone) { return gone.published(target.address()); }));
+  for (const unsigned lane : {0, 1, 2}) must(target.set_lane_enabled(lane, false));
+  EXPECT_THAT(target.drain(10s), Succeeds());
+}
+
+TEST_F(Maintenance, ButNotOneThatHasOnlyDisabledThatLane) {
+  const node::Commitment work = must(node::Commitments::of(origin)->accept(target.incarnation()));
+  must(must(push()).wait());
+  for (const unsigned lane : {0, 1, 2}) must(target.set_lane_enabled(lane, false));
+  must(origin.set_lane_enabled(3, false));
+  EXPECT_THAT(target.drain(6s), FailsWith(Errc::try_again, "peer"));
+}
+
 TEST_F(Maintenance, ADrainEndsThoughNewNodesKeepLookingAtItsDirectory) {
   const std::jthread checks([&](const std::stop_token& stop) {
     for (; !stop.stop_requested(); std::this_thread::sleep_for(200ms))
@@ -480,7 +494,7 @@ TEST_F(Maintenance, NobodySaysGoodbyeToANodeThatIsNotDraining) {
     must(client.published(target.address()));
     gone = client.address();
   }
-  EXPECT_FALSE(node::NodeCore::of(target).context->leaving.has(gone.incarnation));
+  EXPECT_FALSE(node::Commitments::of(target)->finished.has(gone.incarnation));
 }
 
 // As if a firewall answered for it.

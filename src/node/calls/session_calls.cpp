@@ -5,12 +5,13 @@
 
 #include "node/calls/version_handler.hpp"
 #include "node/drain/farewells.hpp"
+#include "node/drain/goodbye_handler.hpp"
 
 namespace stile::node {
 
 CallResult SessionCalls::handle(Service service, Bytes request,
                                 protocol::LeaseEnd expiry) noexcept {
-  if (service != kVersionService && service != kFarewellService)
+  if (service != kVersionService && service != kFarewellService && service != kGoodbyeService)
     has_brought_work_.store(true, std::memory_order_relaxed);
   try {
     if (service == Service::notifications) return {.status = try_notify(request, expiry)};

@@ -70,7 +70,7 @@ class Commitments : public std::enable_shared_from_this<Commitments> {
 
   /// From now on no new work is accepted for it.
   void hear_farewell(std::uint64_t process);
-  /// Those that have also said that they have no work left.
+  /// Those that have said that they have no work left, in a farewell or a goodbye.
   Leaving finished;
 
  private:

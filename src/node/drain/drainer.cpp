@@ -267,8 +267,9 @@ void Drainer::ask(Node& node, Sender& sender, bool has_finished) {
     sender.endpoint.emplace(std::move(outbound));
   }
   if (sender.endpoint->error() && !sender.endpoint->reset()) return;
-  const Tag tag{sender.address.incarnation};
-  sender.is_asked = sender.endpoint->call(farewell(has_finished), tag).has_value();
+  static constexpr std::byte kFinished{1};
+  const Call call{.service = kFarewellService, .request = {&kFinished, has_finished ? 1U : 0U}};
+  sender.is_asked = sender.endpoint->call(call, Tag{sender.address.incarnation}).has_value();
 }
 
 }  // namespace stile::node

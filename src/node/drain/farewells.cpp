@@ -35,11 +35,6 @@ std::set<std::uint64_t> processes_with_operations(const Roster& roster) {
 
 }  // namespace
 
-Call farewell(bool has_finished) {
-  static constexpr std::byte kFinished{1};
-  return {.service = kFarewellService, .request = {&kFinished, has_finished ? 1U : 0U}};
-}
-
 CallResult Farewells::handle(const Caller& caller, Bytes request) noexcept try {
   const std::uint64_t process = caller.address.incarnation;
   commitments_->hear_farewell(process);

@@ -18,8 +18,6 @@ namespace stile::node {
 /// try_again while the callee may have work for the caller, and then ok.
 inline constexpr Service kFarewellService{68};
 
-[[nodiscard]] Call farewell(bool has_finished);
-
 /// A handler may not take endpoints' locks, so each call is answered from what this chore has found
 /// since the last, and has it look again.
 class Farewells final : public Task, public CallHandler {

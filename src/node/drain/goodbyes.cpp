@@ -5,7 +5,7 @@
 #include <new>
 #include <utility>
 
-#include "node/drain/farewells.hpp"
+#include "node/drain/goodbye_handler.hpp"
 #include "node/outbound/failure_report.hpp"
 #include "node/outbound/outbound.hpp"
 
@@ -46,7 +46,7 @@ void Goodbyes::say(const std::shared_ptr<Context>& context) noexcept try {
         Outbound::open(context, PeerLanes(peer, PeerLanes::Purpose::notice), completions);
     outbound->make_soft();
     Endpoint endpoint(std::move(outbound));
-    if (endpoint.call(farewell(/*has_finished=*/true), Tag{peer.incarnation}))
+    if (endpoint.call({.service = kGoodbyeService}, Tag{peer.incarnation}))
       calls.emplace(peer.incarnation, std::move(endpoint));
   }
   for (const Instant until = clock_now() + kLongestWait; !calls.empty() && clock_now() < until;) {
