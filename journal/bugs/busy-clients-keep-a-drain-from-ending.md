@@ -8,8 +8,8 @@
 
 **Cause.** Each said three times that it had work, and so was awaited until its ports had refused for two seconds. The next had come by then.
 
-**Fix.** A sender that came near the drain's end, or has only looked, is gone as soon as it has hung up and its ports refuse. What it had answered [no longer counts](polled-drain-forgets-a-latecomer.md).
+**Fix.** Each [says goodbye](../a-drain-needs-a-word.md) as it closes its node. What it had answered [no longer counts](polled-drain-forgets-a-latecomer.md).
 
-**Cost.** The two seconds are slack for a firewall that resets a living sender's connections and refuses at its ports for a moment. These senders do not get it.
+**What failed.** At first a sender that came near the drain's end was gone as soon as it had hung up and its ports refused. But a firewall can do both to a living one.
 
 **Test.** tests/scenes/drain-ends-beside-long-gets; `ADrainNearItsEnd.EndsThoughEachClientIsBusyUntilItStops` in tests/operations.

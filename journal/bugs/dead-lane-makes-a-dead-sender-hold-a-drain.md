@@ -8,6 +8,6 @@
 
 **Cause.** Half of the lanes must have refused for two seconds. The drain's call fails after two, and its reset counts the refusals afresh. A drain that looked before half were in again began its wait anew.
 
-**Fix.** That wait begins anew only if a lane has led to the process. The sender still counts as gone only while half refuse.
+**Fix.** That wait begins anew only if the process has answered, or [a whole call has failed without those refusals](drain-takes-a-brief-refusal-for-a-death.md). The sender still counts as gone only while half refuse.
 
 **Test.** tests/scenes/drain-ends-beside-a-dead-senders-dead-lane.

@@ -1,6 +1,6 @@
 # A drain succeeded under the blocks of a sender whose firewall rejects
 
-**Status:** fixed, if the sender has been heard while its ports refused.
+**Status:** fixed, unless the firewall stops the sender's datagrams too.
 
 **Found by** an independent model that tried to break the fixes of drains. 0.4.0 has it too.
 
@@ -14,6 +14,8 @@
 
 **Cost.** Such a sender holds a drain for 40 s after it has hung up, as the manual says. A drain that is polled with a limit of zero takes one more call to find a sender dead.
 
-**What is left.** One that is cut off before the drain has both met a refusal and heard from it again looks just like one that has died. [tests/known/drain-takes-a-firewall-for-a-death](../../tests/known/drain-takes-a-firewall-for-a-death) shows that, and is expected to fail.
+**Second fix.** A firewall that reset the sender's connections as well left no bytes to hear. So a signed datagram now counts like them: the sender's answer, or its own question, which now names its process.
 
-**Test.** tests/scenes/drain-waits-for-a-rejecting-sender; `Maintenance.ADrainWaitsForASenderThatSpokeWhileItsPortsRefusedThoughItHangsUp` in tests/operations.
+**What is left.** If none of the sender's datagrams gets out, or it runs 0.4.0, which sends none, it [looks just like one that has died](../a-drain-needs-a-word.md#what-cannot-be-told). [tests/known/firewall-without-datagrams-passes-for-a-death](../../tests/known/firewall-without-datagrams-passes-for-a-death) shows that, and is expected to fail.
+
+**Test.** tests/scenes/drain-waits-for-a-rejecting-sender and drain-takes-no-firewall-for-a-death; `Maintenance.ADrainWaitsForASenderThatSpokeWhileItsPortsRefusedThoughItHangsUp` in tests/operations.

@@ -1,6 +1,6 @@
-# Short-lived pods with new addresses keep a drain from ending
+# Short-lived pods with new addresses kept a drain from ending
 
-**Status:** open. It came with [the wait for latecomers that can be dialled](polled-drain-forgets-a-latecomer.md). 0.4.0 ends in 2 s.
+**Status:** fixed, for clients that close their nodes. It came with [the wait for latecomers that can be dialled](polled-drain-forgets-a-latecomer.md). 0.4.0 ends in 2 s.
 
 **Found by** an independent model that tried to break the fixes of drains.
 
@@ -8,6 +8,8 @@
 
 **Cause.** Such a client has hung up and is silent, just like a sender that is cut off with work. So each is awaited for 40 s, and the waits chain.
 
-**Not chosen.** The first silent latecomer could stand for all hosts. The drain would then end, but could succeed under a later one's blocks, which is worse. A client that says that it is closing would cure both, and needs a new frame.
+**Fix.** A node that has found a peer draining [says goodbye](../a-drain-needs-a-word.md) to it as it closes. The scene's drain ends when the session of the last pod before it does, 40 to 50 s in.
 
-**Test.** tests/known/pods-keep-a-drain-from-ending, which is expected to fail.
+**Not chosen.** The first silent latecomer could stand for all hosts. The drain would then end, but could succeed under a later one's blocks, which is worse.
+
+**Test.** tests/scenes/drain-ends-beside-pods and drain-ends-beside-undialable-clients; `AMuteSender.IsNotAwaitedOnceItHasSaidGoodbye` in tests/operations.
