@@ -44,6 +44,7 @@ CallResult Farewells::handle(const Caller& caller, Bytes request) noexcept try {
   Asker& asker = askers_.try_emplace(process, Asker{now}).first->second;
   asker.last_at = now;
   if (now >= look_at_) set_timer(look_at_ = now + kBetweenLooks);
+  if (asker.is_clear) context_.goodbyes.settle(process);
   return {.status = std::exchange(asker.is_clear, false) ? Errc::ok : Errc::try_again};
 } catch (const std::bad_alloc&) {
   return {.status = Errc::try_again};
