@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 import stile
 from agent_faults_test import Agent
-from support import MIB, PATIENCE_S
+from support import MIB, PATIENCE_S, eventually
 
 
 def total(node: stile.Node, series: str) -> float:
@@ -37,6 +37,20 @@ def test_a_nodes_total_of_blocks_outlasts_its_inbox() -> None:
                 assert total(node, "stile_inbox_blocks_total") == count
                 assert total(node, "stile_inbox_bytes_total") == 2 * count
                 inbox.close()  # The second close must not count them again.
+
+
+def test_a_reset_is_no_rejection_whatever_its_peers_incarnation() -> None:
+    out_of_bounds = 7  # As the last byte of an incarnation.
+    while (node := stile.Node()).address.incarnation % 256 != out_of_bounds:
+        node.close()
+    with node, stile.Node() as sender, stile.Inbox(node, 8, 64) as inbox:
+        with stile.Outbox(sender, node.address, deadline=PATIENCE_S) as outbox:
+            node.inject(stile.Fault.STALL)
+            outbox.send(b"xy")
+            eventually(lambda: outbox.state is stile.TransferState.RETRYING)
+            node.clear_faults()
+        inbox.receive().release()
+        assert total(sender, 'stile_endpoint_errors_total{code="out_of_bounds"}') == 0
 
 
 def test_a_rejected_block_is_counted_for_the_alert(tmp_path: Path) -> None:

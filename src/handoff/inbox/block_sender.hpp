@@ -41,6 +41,10 @@ class BlockSender {
               Duration deadline);
 
   void handle_completion(const Completion& completion, Instant now) noexcept;
+  /// For the one that is to be handled next. A reset's value is a process, and no status.
+  [[nodiscard]] Errc refusal_in(const Completion& completion) const {
+    return issued_.front().kind ? static_cast<Errc>(completion.value) : Errc::ok;
+  }
   /// Issues what it can. Call it after completions, after a change in the blocks, and when due.
   void feed(Instant now) noexcept;
   [[nodiscard]] Instant due_at() const;

@@ -164,7 +164,7 @@ void OutboxDriver::handle_completions(std::span<const Completion> completions) n
   const Instant now = Instant::clock::now();
   for (const Completion& completion : completions) {
     // A stale key is routine: its slot was taken back, and the block is sent again.
-    const auto refusal = static_cast<Errc>(completion.value);
+    const auto refusal = sender_.refusal_in(completion);
     if (protocol::wire::is_rejection(refusal) && refusal != Errc::bad_key)
       news_.count_endpoint_error(refusal);
     sender_.handle_completion(completion, now);
