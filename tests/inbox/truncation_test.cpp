@@ -38,6 +38,12 @@ TEST_F(Truncation, OfTheSlotsFailsBlocksUntilTheMemoryIsBack) {
   EXPECT_EQ(next(must(Inbox::attach(directory / "inbox"))).id(), 3);
 }
 
+TEST_F(Truncation, WithinAPageFailsABlockThatEndsBeyondIt) {
+  const std::size_t whole = std::filesystem::file_size(directory / "inbox.slots");
+  truncate("inbox.slots", whole - (128U << 10U) + 100);
+  EXPECT_EQ(outcome_of(send(outbox, 1, 101)), Errc::out_of_bounds);
+}
+
 TEST_F(Truncation, OfTheTableOfSlotsFailsAnEmptyBlockAndSparesTheAgent) {
   if (kHasTsan) GTEST_SKIP() << "TSan cannot survive a fault in an atomic";
   const Inbox inbox = must(Inbox::attach(directory / "inbox"));

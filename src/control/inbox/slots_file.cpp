@@ -256,6 +256,13 @@ bool SlotsFile::is_removed() const {
   return inode != inode_ && (inode != 0 || errno == ENOENT);
 }
 
+bool SlotsFile::can_keep(const Arrival& block) const {
+  struct stat file {};
+  if (::lstat(path_.c_str(), &file) != 0) return errno != ENOENT;
+  const std::byte* const end = memory().data() + block.offset + block.size_bytes;
+  return file.st_ino == inode_ && end - whole().data() <= file.st_size;
+}
+
 Result<std::filesystem::path> SlotsFile::save_a_copy() const {
   const std::string draft = path_.native() + ".new";
   auto region = SharedRegion::create(draft, region_.memory().size());

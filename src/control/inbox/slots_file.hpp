@@ -92,6 +92,8 @@ class SlotsFile {
   [[nodiscard]] bool seal() const;
   /// For its server: the path leads to another file now, or to none.
   [[nodiscard]] bool is_removed() const;
+  /// Not if it has been removed, or cut before the block's end, which within a page gives no fault.
+  [[nodiscard]] bool can_keep(const handoff::Arrival& block) const;
   /// Of a sealed file that has been removed. Gives the copy's path, which is its own if it is free.
   [[nodiscard]] Result<std::filesystem::path> save_a_copy() const;
 

@@ -55,7 +55,7 @@ std::uint64_t& SlotsKeeper::known(std::size_t offset_in_header) {
 bool SlotsKeeper::add(Arrival block) {
   if (!block.checksum)
     block.checksum = file_.checksum(file_.memory().subspan(block.offset, block.size_bytes));
-  if (!block.checksum || file_.is_removed()) return false;
+  if (!block.checksum || !file_.can_keep(block)) return false;
   const std::lock_guard lock(mutex_);
   if (is_closed_ || !file_.add(block, arrived_)) return false;
   blocks_[arrived_ % blocks_.size()] = std::move(block);
