@@ -50,7 +50,7 @@ class Dispatcher final : public node::Worker {
 
   // dispatcher_report.cpp.
   [[nodiscard]] TransferStats stats(const Job& job);
-  [[nodiscard]] bool may_have_work_for(std::uint64_t process) override;
+  [[nodiscard]] bool may_have_work_for(const Address& peer) override;
   void list_running(std::vector<TransferStats>& into) override;
 
  private:

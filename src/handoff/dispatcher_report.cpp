@@ -22,13 +22,13 @@ TransferStats Dispatcher::stats(const Job& job) {
   return stats_of(job);
 }
 
-bool Dispatcher::may_have_work_for(std::uint64_t process) {
+bool Dispatcher::may_have_work_for(const Address& peer) {
   const std::unique_lock lock(mutex_, std::try_to_lock);
   if (!lock) return true;
-  for (const std::uint64_t key : {process, std::uint64_t{0}}) {
+  for (const std::uint64_t key : {peer.incarnation, std::uint64_t{0}}) {
     const auto end = feeders_.upper_bound({key, true});
     for (auto at = feeders_.lower_bound({key, false}); at != end; ++at) {
-      if (at->second.has_work_for(process)) return true;
+      if (at->second.has_work_for(peer)) return true;
     }
   }
   return false;

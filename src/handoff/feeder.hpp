@@ -13,6 +13,7 @@
 #include "handoff/last_answerers.hpp"
 #include "handoff/recovery.hpp"
 #include "handoff/window.hpp"
+#include "node/drain/leaving.hpp"
 #include "node/peers/failed_writes.hpp"
 #include "stile/endpoint.hpp"
 #include "values/priority.hpp"
@@ -59,8 +60,9 @@ class Feeder {
   /// It is one writer, since its own pushes are kept apart by its resets.
   [[nodiscard]] std::unique_ptr<Ticketing> tickets_for(const Job& job);
   [[nodiscard]] bool has_transfers() const { return !jobs_.empty(); }
-  [[nodiscard]] bool has_work_for(std::uint64_t process) const {
-    return (process == process_ || process == presumed_) && (has_transfers() || expected_ > 0);
+  [[nodiscard]] bool has_work_for(const Address& other) const {
+    return (has_transfers() || expected_ > 0) &&
+           (other.incarnation == presumed_ || node::may_be_for(other, process_, peer()));
   }
   /// The oldest first.
   [[nodiscard]] const JobList<MemberHook>& transfers() const { return jobs_; }

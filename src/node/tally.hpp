@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "node/transfer_history.hpp"
+#include "stile/address.hpp"
 #include "stile/snapshot.hpp"
 #include "stile/transfers.hpp"
 
@@ -18,7 +19,7 @@ namespace stile::node {
 class Worker {
  public:
   /// For an I/O thread, so it says yes rather than wait for a lock.
-  [[nodiscard]] virtual bool may_have_work_for(std::uint64_t process) = 0;
+  [[nodiscard]] virtual bool may_have_work_for(const Address& peer) = 0;
   /// Adds at least the slowest of its running transfers.
   virtual void list_running(std::vector<TransferStats>& /*into*/) {}
 

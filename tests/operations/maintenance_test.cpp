@@ -113,6 +113,38 @@ TEST_F(Maintenance, ADrainWaitsForAPeersTransferThatIsInNoEndpoint) {
   EXPECT_EQ(code_of(held->wait(0s)), Errc::ok);
 }
 
+/// The origin has a session at the target, and other work that has yet to learn whom it is for.
+struct AFirstContactByPort : Maintenance {
+  AFirstContactByPort() {
+    must(endpoint.put(note, at, Tag{}));
+    EXPECT_EQ(next(), Errc::ok);
+    for (const unsigned lane : {1, 2}) must(target.inject({.lane = lane}));
+  }
+  void expect_the_drain_to_wait() {
+    EXPECT_EQ(code_of(target.drain(5 * node::Farewells::kSettling)), Errc::try_again);
+  }
+
+  const Address stalled{{target.address().lanes[1], target.address().lanes[2]}};
+};
+
+TEST_F(AFirstContactByPort, HoldsADrainWithItsPut) {
+  Endpoint typed = origin.connect(stalled);
+  must(typed.put(note, at));
+  expect_the_drain_to_wait();
+  typed.close();
+}
+
+TEST_F(AFirstContactByPort, OrWithItsBlock) {
+  Outbox typed = must(Outbox::open(origin, stalled, {.deadline = kPatience}));
+  must(typed.send(note));
+  expect_the_drain_to_wait();
+}
+
+TEST_F(AFirstContactByPort, OrWithItsTransfer) {
+  must(transfers.push(stalled, {}, {}, {.notify = note, .deadline = kPatience}));
+  expect_the_drain_to_wait();
+}
+
 TEST_F(Maintenance, AndForALatecomersThoughItHangsUp) {
   EXPECT_EQ(code_of(target.drain(0s)), Errc::try_again);
   std::optional<Transfer> held;

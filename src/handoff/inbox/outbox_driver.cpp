@@ -136,10 +136,11 @@ std::size_t OutboxDriver::pending() {
   return blocks_.size();
 }
 
-bool OutboxDriver::may_have_work_for(std::uint64_t process) {
+bool OutboxDriver::may_have_work_for(const Address& peer) {
   const std::unique_lock lock(mutex_, std::try_to_lock);
-  return lock ? blocks_.size() > 0 && sender_.process() == process
-              : named_process_ == process || named_process_ == 0;
+  if (!lock) return named_process_ == peer.incarnation || named_process_ == 0;
+  return link_ && !blocks_.empty() &&
+         node::may_be_for(peer, sender_.process(), link_->endpoint.peer());
 }
 
 void OutboxDriver::close() {

@@ -33,7 +33,7 @@ class OutboxDriver final : private InboxEndpoint, public node::Worker {
   /// The thread must not be left to do this, since it may end that thread.
   void close();
 
-  [[nodiscard]] bool may_have_work_for(std::uint64_t process) override;
+  [[nodiscard]] bool may_have_work_for(const Address& peer) override;
 
   // For the thread.
   void handle_completions(std::span<const Completion> completions) noexcept;

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <new>
-#include <set>
 
 #include "node/outbound/outbound.hpp"
 
@@ -22,15 +21,15 @@ std::uint64_t process_of(const Outbound& endpoint, const Outbound::Access& origi
   return met != 0 ? met : endpoint.peer().incarnation;
 }
 
-/// An endpoint that has yet to reach a peer which it knows only by its port may be for anybody. But
-/// it has no session there, so it cannot be the reason why this node is asked.
-std::set<std::uint64_t> processes_with_operations(const Roster& roster) {
-  std::set<std::uint64_t> processes;
+/// Strikes out the peers for which an endpoint has operations.
+void erase_busy(std::map<std::uint64_t, Address>& peers, const Roster& roster) {
   for (const auto& endpoint : roster.endpoints()) {
     if (endpoint->is_farewell() || !endpoint->submissions().has_work()) continue;
-    processes.insert(process_of(*endpoint, endpoint->visit()));
+    const std::uint64_t process = process_of(*endpoint, endpoint->visit());
+    std::erase_if(peers, [&](const auto& each) {
+      return may_be_for(each.second, process, endpoint->peer());
+    });
   }
-  return processes;
 }
 
 }  // namespace
@@ -41,7 +40,7 @@ CallResult Farewells::handle(const Caller& caller, Bytes request) noexcept try {
   if (!request.empty()) commitments_->finished.add(process);
   const Instant now = clock_now();
   const std::lock_guard lock(mutex_);
-  Asker& asker = askers_.try_emplace(process, Asker{now}).first->second;
+  Asker& asker = askers_.try_emplace(process, Asker{caller.address, now}).first->second;
   asker.last_at = now;
   if (now >= look_at_) set_timer(look_at_ = now + kBetweenLooks);
   if (asker.is_clear) context_.goodbyes.settle(process);
@@ -52,25 +51,25 @@ CallResult Farewells::handle(const Caller& caller, Bytes request) noexcept try {
 
 Task::Next Farewells::run(std::uint32_t /*events*/) {
   const Instant now = clock_now();
-  std::vector<std::uint64_t> due;
+  std::map<std::uint64_t, Address> due;  // By process.
   {
     const std::lock_guard lock(mutex_);
     std::erase_if(askers_,
                   [&](const auto& each) { return now - each.second.last_at > kAskerKept; });
     for (const auto& [process, asker] : askers_) {
-      if (!asker.is_clear && now - asker.first_at >= kSettling) due.push_back(process);
+      if (!asker.is_clear && now - asker.first_at >= kSettling) due.emplace(process, asker.address);
     }
   }
   // These come first, since one may end by leaving its last step to a worker.
-  std::erase_if(due, [&](std::uint64_t process) { return commitments_->cover(process); });
+  std::erase_if(due, [&](const auto& each) { return commitments_->cover(each.first); });
   if (due.empty()) return {};
-  const std::set<std::uint64_t> busy = processes_with_operations(context_.roster);
+  erase_busy(due, context_.roster);
   const auto workers = tally_->workers();
-  for (const std::uint64_t process : due) {
-    const auto has_work = [&](const auto& worker) { return worker->may_have_work_for(process); };
-    if (busy.contains(process) || std::ranges::any_of(workers, has_work)) continue;
+  for (const auto& peer : due) {
+    const auto has_work = [&](const auto& each) { return each->may_have_work_for(peer.second); };
+    if (std::ranges::any_of(workers, has_work)) continue;
     const std::lock_guard lock(mutex_);
-    askers_.at(process).is_clear = true;
+    askers_.at(peer.first).is_clear = true;
   }
   return {};
 }

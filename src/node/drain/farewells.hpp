@@ -39,6 +39,7 @@ class Farewells final : public Task, public CallHandler {
 
  private:
   struct Asker {
+    Address address;
     Instant first_at{};
     Instant last_at{};
     bool is_clear = false;

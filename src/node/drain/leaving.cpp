@@ -2,6 +2,8 @@
 
 #include <fmt/core.h>
 
+#include <algorithm>
+
 #include "node/drain/commitments.hpp"
 
 namespace stile::node {
@@ -35,6 +37,14 @@ Status Leaving::judge(std::uint64_t process, const Address& peer) const {
               fmt::format("peer {} is draining or has stopped, so nothing was started; use another "
                           "peer, or get its successor's address and handles",
                           peer.lanes.front().socket.to_string()));
+}
+
+bool may_be_for(const Address& peer, std::uint64_t process, const Address& dials) {
+  if (process != 0) return process == peer.incarnation;
+  return std::ranges::any_of(dials.lanes, [&](const auto& lane) {
+    return std::ranges::any_of(peer.lanes,
+                               [&](const auto& it) { return it.socket == lane.socket; });
+  });
 }
 
 }  // namespace stile::node

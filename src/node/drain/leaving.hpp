@@ -42,6 +42,10 @@ class Leaving {
   std::unique_ptr<Table> owned_;
 };
 
+/// Whether work may be for that peer. `process` is the one that the work has met or names. Until
+/// there is one, it may be for whoever has a socket of the address that it `dials`.
+[[nodiscard]] bool may_be_for(const Address& peer, std::uint64_t process, const Address& dials);
+
 /// Whom a request is for. It is asked under the lock of the queue that takes the request, so a
 /// drain either finds it there or has it refused.
 struct Recipient {
