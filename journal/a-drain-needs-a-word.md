@@ -2,9 +2,9 @@
 
 **Problem.** A sender hangs up when it exits, and also when it hears nothing. The drain told the two apart by guesses: when the sender had come, and what had become of others of its host. Each guess that let short-lived clients go [lost a latecomer's blocks](bugs/polled-drain-forgets-a-latecomer.md), and without one [the drain never ended](bugs/pods-keep-a-drain-from-ending.md).
 
-**Chosen.** The guesses are gone. A sender that has brought work is done if it says so, if its ports refuse twice with two seconds between and no sign of life, if another process has them, or if it hung up itself and has not been heard for as long as a session is kept.
+**Chosen.** The guesses are gone. A sender that has brought work is done if it says so, if its ports refuse twice with two seconds between and no sign of life, if another process has them, or if it hung up itself and has not been heard since, for as long as a session is kept.
 
-- A draining node offers a feature in its handshakes. A node that has seen it calls that peer as it closes, to say *goodbye*. Nodes that meet no drain send nothing more. `stile ping` always says it.
+- A draining node offers a feature in its handshakes. A node that has seen it calls that peer once it has closed its endpoints, to say *goodbye*. Nodes that meet no drain send nothing more. `stile ping` always says it.
 - Signed datagrams are signs of life, which no firewall can forge. A question now names its process, in a field that was zero.
 
 | Scene | Before | After |
@@ -26,7 +26,8 @@ Only this was built. The others were rejected on paper:
 | Wait 40 s for every sender that says no goodbye, whatever its ports do | Every crash would hold a drain past its default 30 s, against the promise of two seconds. Nor is 40 s a bound, since a deadline may be longer |
 
 **Cost.** A node that has met a draining peer, and has not answered it that it has no work, takes three round trips more to close, or a second if that peer is silent.
-Clients that bring work and say no goodbye, since they are killed or run 0.4.0, now get the full wait whenever they come. So they keep a drain from ending if they come more often than every 2 s, or every 40 to 50 s if they cannot be dialled. The drain then fails, and names one. Not to lose work comes first.
+Clients that bring work and say no goodbye, since they are killed (as `with Pool()` does to its workers) or run 0.4.0, now get the full wait whenever they come. So they keep a drain from ending if they come more often than every 2 s, or every 40 to 50 s if they cannot be dialled. The drain then fails, and names one. Not to lose work comes first.
+A sender that ends while it is cut off, and whose ports cannot refuse, holds a drain for good, like one that is powered off.
 
 ## What cannot be told
 
@@ -35,9 +36,12 @@ A drain knows only the packets that reach it. In these pairs they are the same, 
 | A sender that has gone | One that lives, with work |
 |---|---|
 | It was killed, so its host resets its connections and refuses at its ports | [A firewall does both](bugs/drain-takes-a-firewall-for-a-death.md), and stops its datagrams. Only if its dials still get out is there a difference, but those never complete, and so prove nobody |
-| It exited before the drain began, or was killed, and its address has gone or cannot be dialled | [It hung up, and is then cut off](bugs/drain-outlasts-a-cut-off-senders-sessions.md) for over 40 s, with a deadline that is longer still |
+| It exited before the drain began, or was killed, and its address has gone or cannot be dialled | [It hung up, and none of its questions reaches the drain](bugs/drain-outlasts-a-cut-off-senders-sessions.md) in the next 40 s. Its deadline is longer still |
+| It ended while this node's fabric was down, and its fallback refuses | [A firewall refuses there](bugs/drain-takes-a-lone-refusal-for-a-death.md). Here the drain waits for both |
 | It was a health check, which only looked | It has only looked, hung up, and is cut off before its first work arrives |
 
 To be safe in these, a drain could never end after a crash unless the operator vouched for it, or senders would have to tell their deadlines ahead of their work. Both are new features.
+
+**A wrong guess.** The second row first said that any long cut after a hang-up could not be told. A tester counted 22 questions between the hang-up and the cut in that row's own test, and a process that has exited asks none. One such question now [holds the drain for good](bugs/drain-outlasts-a-cut-off-senders-sessions.md). The tester also showed that the rest of the row holds only for today's wire: a sender could say "I have work" before it hangs up, or keep one silent connection open. Neither was built.
 
 Two waits are left too. [An idle sender that cannot be dialled](bugs/firewall-blocks-a-drain.md) makes no handshake, so to tell it takes a frame on its own connection, and a call back. [A dead pod behind a mapped port](bugs/dead-pod-holds-a-drain.md) says no goodbye.

@@ -1,17 +1,17 @@
-# A node whose fabric was down could never be drained, once a sender had ended
+# A drain does not end on a node whose fabric is down, if a sender has just ended
 
-**Status:** fixed. 0.4.0 takes 2 s.
+**Status:** open. 0.4.0 takes 2 s.
 
 **Found by** an independent model that tested the operator's tools.
 
 **How it showed.** A node lost or disabled its three fabric lanes, and an idle sender exited. After 400 s the drain still said that it had not answered, though its fallback's port refused.
 
-**Cause.** Half of a sender's lanes had to refuse, and that counted lanes which this node could not dial.
+**Cause.** Half of a sender's lanes must refuse, and that counts lanes which this node cannot dial.
 
-**Fix.** A lane whose own port is down does not count, unless no other is left.
+**Tried, and undone.** A lane whose own port was down did not count. The fallback's word then decided alone, and that [lost a living sender's blocks](drain-takes-a-lone-refusal-for-a-death.md).
 
-**Cost.** The fallback's word then decides alone. A firewall there that refuses for a living sender, and stops its dials and datagrams too, [passes for its death](../a-drain-needs-a-word.md#what-cannot-be-told).
+**Not chosen.** To count so only for a sender that has hung up itself, or has had a connection by the fallback. The one here has done neither: its only connection went with the fabric. So the drain gets the same packets from both senders, and not to lose work comes first.
 
-**What is left.** Lanes that are silent while this node's ports are up still count, since the sender may live behind them. So the drain does not end if three of four are lost further on.
+**A way round.** Begin the drain before the sender exits, or once its session is forgotten, a minute after.
 
-**Test.** tests/scenes/drain-ends-on-the-fallback; `Maintenance.OrAllButOneAre` and `ButNotOneThatHasOnlyDisabledThatLane` in tests/operations.
+**Test.** [tests/known/drain-on-the-fallback-never-ends](../../tests/known/drain-on-the-fallback-never-ends), which is expected to fail.

@@ -224,11 +224,13 @@ NodeCore::NodeCore()
 NodeCore::~NodeCore() {
   const os::Uncancellable uncancellable;
   context->stopping.request_stop();
-  context->goodbyes.say(context);
   drainer_.reset();
   keeper_.reset();
   keys.stop();
   // Closing an endpoint may have to wait for a thread to finish a write.
+  while (const auto endpoint = context->roster.any_endpoint()) endpoint->close();
+  context->goodbyes.say(context);  // Only now has it no work left.
+  // Other threads may have opened more meanwhile.
   while (const auto endpoint = context->roster.any_endpoint()) endpoint->close();
   context->devices.mute();
   context->regions->recalls().stop_waking();

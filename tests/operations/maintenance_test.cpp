@@ -9,6 +9,7 @@
 
 #include "lanes/socket.hpp"
 #include "node/drain/farewells.hpp"
+#include "node/drain/goodbye_handler.hpp"
 #include "node/node_core.hpp"
 #include "stile/control.hpp"
 #include "stile/stile.hpp"
@@ -366,12 +367,6 @@ TEST_F(Maintenance, ButAPeerThatHasStoppedIsKnownForThatThoughALaneIsDown) {
   EXPECT_THAT(target.drain(kPatience), Succeeds());
 }
 
-TEST_F(Maintenance, OrAllButOneAre) {
-  must(Node::start({}).and_then([&](Node gone) { return gone.published(target.address()); }));
-  for (const unsigned lane : {0, 1, 2}) must(target.set_lane_enabled(lane, false));
-  EXPECT_THAT(target.drain(10s), Succeeds());
-}
-
 TEST_F(Maintenance, ButNotOneThatHasOnlyDisabledThatLane) {
   const node::Commitment work = must(node::Commitments::of(origin)->accept(target.incarnation()));
   must(must(push()).wait());
@@ -517,6 +512,38 @@ TEST_F(AMuteSender, IsNotAwaitedOnceItHasSaidGoodbye) {
   hang_up_after([&](Endpoint& line) { return line.get(word, at, Tag{}); });
   sender.reset();
   EXPECT_THAT(target.drain(10s), Succeeds());
+}
+
+// What it has sent may still be on its way.
+TEST_F(AMuteSender, ButIsUntilItsLastConnectionHasEnded) {
+  Endpoint first = connect();
+  Endpoint last = connect();
+  for (Endpoint* line : {&first, &last}) {
+    must(line->put(word, at, Tag{}));
+    ASSERT_EQ(sender->completions().wait(kPatience).value().code, Errc::ok);
+  }
+  must(first.call({.service = node::kGoodbyeService}, Tag{}));
+  ASSERT_EQ(sender->completions().wait(kPatience).value().code, Errc::ok);
+  first.close();
+  EXPECT_EQ(code_of(target.drain(500ms)), Errc::try_again);
+  last.close();
+  EXPECT_THAT(target.drain(10s), Succeeds());
+}
+
+// A silent peer keeps the node from stopping for a second after the other has heard its goodbye.
+TEST_F(Maintenance, ANodeHasClosedItsEndpointsBeforeItSaysGoodbye) {
+  Node silent = must(Node::start({}));
+  std::optional<Node> client = must(Node::start({}));
+  const std::uint64_t process = client->incarnation();
+  for (Node* peer : {&target, &silent}) {
+    EXPECT_EQ(code_of(peer->drain(0s)), Errc::try_again);
+    must(client->published(peer->address()));
+  }
+  Endpoint line = client->connect(target.address());
+  must(silent.inject({.action = FaultAction::drop}));
+  const std::jthread closing([&] { client.reset(); });
+  await("it has said it", [&] { return node::Commitments::of(target)->finished.has(process); });
+  EXPECT_EQ(code_of(line.put(note, at, Tag{})), Errc::closed);
 }
 
 TEST_F(Maintenance, NobodySaysGoodbyeToANodeThatIsNotDraining) {

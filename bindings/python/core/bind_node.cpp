@@ -118,6 +118,14 @@ py::dict published(OwnedNode& self, std::string_view peer) {
 OwnedNode::OwnedNode(const Config& config)
     : bell_("node", std::make_shared<Doorbell>()), node_("node", must(Node::start(config))) {}
 
+// A node that stops may wait for a peer, to say goodbye.
+OwnedNode::~OwnedNode() {
+  if (node_.closed()) return;
+  std::shared_ptr<Node> node = node_.close();
+  const Unlocked unlocked;
+  node.reset();
+}
+
 void OwnedNode::close() {
   std::shared_ptr<Node> node = node_.close();
   if (node_.inherited()) return;

@@ -47,6 +47,9 @@ inline std::chrono::nanoseconds from_seconds(double seconds) {
 class OwnedNode {
  public:
   explicit OwnedNode(const Config& config);
+  OwnedNode(const OwnedNode&) = delete;
+  OwnedNode& operator=(const OwnedNode&) = delete;
+  ~OwnedNode();
 
   [[nodiscard]] const Owned<Node>& node() const { return node_; }
   /// The node's regions and endpoints ring this, so that one thread serves every asyncio wait.

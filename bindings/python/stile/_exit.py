@@ -40,6 +40,18 @@ def after_threads(call: Callable[[], None]) -> None:
         threading.Thread(target=outlast_the_others, name="stile-exit", daemon=False).start()
 
 
+def skips_exit_handlers() -> bool:
+    """Whether multiprocessing has forked this process, and will end it without `atexit`.
+
+    A child that it has spawned runs those handlers, as any does where these modules import that.
+    """
+    forkers = "multiprocessing.popen_fork", "multiprocessing.forkserver"
+    frame = sys._current_frames().get(threading.main_thread().ident or 0)
+    while frame is not None and frame.f_globals.get("__name__") not in forkers:
+        frame = frame.f_back
+    return frame is not None and "atexit" not in frame.f_globals
+
+
 def in_place_of_an_exit(call: Callable[[], None]) -> None:
     """In a child that was forked by a thread, makes the call once all its threads have ended.
 

@@ -325,6 +325,14 @@ def _at_exit() -> None:
         _close_all(_nodes)  # Peers must stop writing before the interpreter starts to free memory.
 
 
+def _after_threads() -> None:
+    """A child of multiprocessing may end without atexit, and still owes a drain its goodbye."""
+    _work.at_exit()
+    for node in _listed_nodes.valuerefs() if _exit.skips_exit_handlers() else ():
+        if (alive := node()) is not None and not alive.closed:
+            alive._core.close()  # All else ends with the process, as it would have.
+
+
 class _AfterTheLastHandler:
     """Exit handlers that were registered before ours, or have imported us, may yet make work.
 
@@ -354,6 +362,6 @@ _nodes: weakref.WeakSet[Closing] = weakref.WeakSet()
 # Unlike a WeakSet, it can be listed while other threads change it.
 _listed_nodes: weakref.WeakValueDictionary[int, Node] = weakref.WeakValueDictionary()
 _closing_thread: int | None = None  # Once the exit closes the nodes, no other may start one.
-_exit.after_threads(_work.at_exit)  # A child of multiprocessing ends without atexit.
+_exit.after_threads(_after_threads)
 _core.before_exec(_work.before_a_sudden_end)
 _core.after_faulthandler_changes(_restore_fault_handlers)

@@ -102,8 +102,15 @@ void Drainer::Sender::hear(const Presence& found, const SignsOfLife::Signs& sign
                                ? now
                                : std::max(signs.answered_at, signs.asked_at);
   is_behind_a_firewall |= absent_since <= heard_at - kLastWords;
-  if (has_had_work && !presence.is_connected && signs.asked_at != Instant())
+  if (presence.is_connected || found.is_connected ||
+      found.received_bytes > presence.received_bytes) {
+    seen_at = now;
+    has_outlived_its_hangup = false;
+  }
+  if (has_had_work && !presence.is_connected && signs.asked_at != Instant()) {
     seeks_until = signs.asked_at + protocol::kSessionKept;
+    has_outlived_its_hangup |= signs.asked_at - kLastWords >= seen_at;
+  }
   presence = found;
 }
 
@@ -111,7 +118,8 @@ bool Drainer::Sender::is_done(Instant now) const {
   if (answer == Answer::clear) return true;
   if (presence.is_connected) return false;
   if (is_replaced) return true;
-  const bool has_stayed_away = presence.sessions == 0 && now >= seeks_until;
+  const bool has_stayed_away = !presence.was_cut_off && !has_outlived_its_hangup &&
+                               presence.sessions == 0 && now >= seeks_until;
   if (is_behind_a_firewall && (has_had_work || has_answered)) return has_stayed_away;
   const bool can_be_told = answer != Answer::unable && can_be_dialled;
   // Pings and lookups are no work, and those that come and go must not keep it from ending.
@@ -120,7 +128,7 @@ bool Drainer::Sender::is_done(Instant now) const {
     return true;
   if (!can_be_told) return has_stayed_away;
   // Its host may have gone since it hung up, as a container's does.
-  if (!is_absent) return has_stayed_away && !presence.was_cut_off;
+  if (!is_absent) return has_stayed_away;
   return is_absent_for_good();
 }
 
@@ -130,6 +138,8 @@ const char* Drainer::Sender::why_awaited() const {
   const bool can_be_told = answer != Answer::unable && can_be_dialled;
   if (presence.is_connected && (!can_be_told || is_absent))
     return "cannot be told, and is still connected";
+  if (!can_be_told && (presence.was_cut_off || has_outlived_its_hangup))
+    return "cannot be told, and has been cut off";
   if (!can_be_told) return "cannot be told, and has sent work in the last minute";
   return "has not answered";
 }
@@ -219,10 +229,9 @@ bool Drainer::survey(Node& node) {
                     .came_late = began_at_ != kNever};
     Sender& sender = senders_.try_emplace(process, std::move(newcomer)).first->second;
     sender.has_had_work |= session->has_brought_work();
-    if (origin.connections > 0 && (sender.is_absent || sender.is_replaced)) check_on(*session);
-    // It has drained or said goodbye, and has hung up.
-    if (origin.connections == 0 && commitments->finished.has(process))
-      sender.answer = Answer::clear;
+    if (origin.connections > 0 &&
+        (sender.is_absent || sender.is_replaced || commitments->finished.has(process)))
+      check_on(*session);
     Presence& presence = found[process];
     ++presence.sessions;
     for (const auto& lane : origin.lanes) presence.received_bytes += lane.received_bytes;
@@ -234,6 +243,8 @@ bool Drainer::survey(Node& node) {
     sender.has_lost_a_session |= context.roster.take_cut_off(sender.node);
     sender.has_lost_a_session &= !presence.is_connected;
     presence.was_cut_off |= sender.has_lost_a_session;
+    // It has drained or said goodbye, and no connection is left that could still bring its work.
+    if (!presence.is_connected && commitments->finished.has(process)) sender.answer = Answer::clear;
     sender.hear(presence, context.signs_of_life.take(process), clock_now());
   }
   return knows_all;

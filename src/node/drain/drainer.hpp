@@ -71,6 +71,9 @@ class Drainer {
     bool is_behind_a_firewall = false;  ///< It has spoken while they did.
     bool is_replaced = false;           ///< A reset has gone on to its successor.
     Instant seeks_until{};              ///< It has asked after this node, with no connection to it.
+    Instant seen_at{};                  ///< It has had no connection since.
+    /// It has asked well after that, so it hung up for a silence and not to exit.
+    bool has_outlived_its_hangup = false;
 
     /// Its first lane that is not local, if it has one.
     [[nodiscard]] const SocketAddress& name() const;

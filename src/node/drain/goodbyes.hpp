@@ -20,8 +20,8 @@ class Goodbyes {
   void owe(Address peer);
   /// It has been told that this node has no work for it, and will accept none.
   void settle(std::uint64_t process);
-  /// As the node stops, which ends all its work. It waits a second at most. A peer that misses its
-  /// goodbye only waits longer, as for a sender that was killed.
+  /// Once a stopping node has closed its endpoints. It waits a second at most. A peer that misses
+  /// its goodbye only waits longer, as for a sender that was killed.
   void say(const std::shared_ptr<Context>& context) noexcept;
 
  private:

@@ -16,8 +16,7 @@ enum class Absence : std::uint8_t { from_none, from_some, from_half };
 
 struct FailureReport {
   [[nodiscard]] static FailureReport of(const Endpoint& endpoint);
-  /// Lanes at the `ignored` sockets do not count, unless there are no others. Nor then do those
-  /// whose own port is down.
+  /// Lanes at the `ignored` sockets do not count, unless there are no others.
   [[nodiscard]] static Absence absence(const Endpoint& endpoint,
                                        std::span<const SocketAddress> ignored);
   /// They give up once `silence` is so long, and the peer is to have a last call before.

@@ -82,17 +82,6 @@ Absence Outbound::absence(std::span<const SocketAddress> ignored) const {
     if (std::ranges::count(ignored, lanes[at].socket) > 0) counted &= ~(1U << raw(lanes_.lane(at)));
   }
   if (counted != 0) now.lanes = counted;
-  // A lane that this node's own port keeps it from dialling says nothing either way.
-  const auto own = context_->ports.states();
-  counted = now.lanes;
-  for (unsigned at = 0; at < lanes.size(); ++at) {
-    const ports::Partner partner = partners_[raw(lanes_.lane(at))];
-    if (!partner || *partner >= own->ports.size()) continue;
-    const bool crosses = ports::crosses(own->ports[*partner], own->host, lanes[at].socket);
-    if (!context_->ports.lasts(own->spell(*partner, crosses)))
-      counted &= ~(1U << raw(lanes_.lane(at)));
-  }
-  if (counted != 0) now.lanes = counted;
   if (identity_.is_mostly_nowhere(now)) return Absence::from_half;
   return identity_.is_missing() ? Absence::from_some : Absence::from_none;
 }

@@ -1,4 +1,4 @@
-"""A sender on the default lanes hears nothing and hangs up. Then nothing of it gets through.
+"""A sender on the default lanes hears nothing and hangs up. Nothing else of it gets through.
 
 Its blocks may wait for two minutes, so a drain must too. In the control its own packets still pass.
 """
@@ -25,6 +25,8 @@ agent, address, _ = start_agent("--key-file key --host 10.0.0.1 --inbox inbox --
 sender = start(1, "env", "STILE_KEY_FILE=key", sys.executable, "-Bc", SENDER, address)
 assert sender.stdout.readline()
 cut(1, match="ip saddr 10.0.0.1")
+if not CONTROL:
+    cut(1, match="ip protocol udp")
 draining = drain("58s")
 sleep(4)
 if not CONTROL:

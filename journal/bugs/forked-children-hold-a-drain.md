@@ -1,0 +1,15 @@
+# Children of `multiprocessing` kept a drain from ending
+
+**Status:** fixed, for children that return. No release had it.
+
+**Found by** an independent model that tried to break the fixes of drains.
+
+**How it showed.** A program ran a child every second, which got 8 bytes and returned. The drain failed after 30 s.
+
+**Cause.** A forked child runs no `atexit` handler. It waited for its work but closed no node, and so said no goodbye.
+
+**Fix.** Such a child stops its own nodes once its threads and its work have ended. One that will run exit handlers does not, since they may need its nodes.
+
+**What is left.** The end of `with Pool()` kills its workers, so they count as any killed client does. And a node that an open service still holds, such as that of weights, is not stopped.
+
+**Test.** tests/scenes/drain-ends-beside-forked-children.

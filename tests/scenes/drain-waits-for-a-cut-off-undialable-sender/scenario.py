@@ -1,0 +1,31 @@
+"""The agent's link goes down, so no hang-up arrives from a sender on the default lanes.
+
+Its blocks may wait for two minutes, so a drain must too. In the control the link stays up.
+"""
+
+import sys
+
+from rig import CONTROL, network, sh, verdict
+from rig_drains import STILE, drain, start, start_agent
+
+SENDER = """
+import sys, stile
+outbox = stile.Outbox(stile.Node(stile.Config.from_environment()), sys.argv[1], deadline=120)
+sends = [outbox.send(bytes(1000), id=n) for n in range(8)]
+sends[1].wait(30)
+print(flush=True)
+input()
+print(outbox.pending, flush=True)
+"""
+
+network(2)
+sh(f"{STILE} keygen key")
+agent, address, _ = start_agent("--key-file key --host 10.0.0.1 --inbox inbox --inbox-slots 2")
+sender = start(1, "env", "STILE_KEY_FILE=key", sys.executable, "-Bc", SENDER, address)
+assert sender.stdout.readline()
+assert drain("0s").wait() != 0
+if not CONTROL:
+    sh("ip link set n0l0 down")
+status = drain("70s").wait()
+print(file=sender.stdin, flush=True)
+verdict(status == 0, f"the drain gave {status} with {sender.stdout.readline().strip()} pending")
