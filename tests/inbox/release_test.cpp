@@ -2,6 +2,7 @@
 #include <csignal>
 #include <future>
 
+#include "handoff/inbox/release_book.hpp"
 #include "handoff/inbox/release_tracker.hpp"
 #include "inbox/boxes.hpp"
 #include "support/running_agent.hpp"
@@ -27,6 +28,24 @@ struct Releases : Boxes {
   std::optional<Inbox> inbox = open_inbox(1024, 8);
   Outbox outbox = open_outbox();
 };
+
+TEST(AReleaseBook, ThatIsFullForgetsOnlyOldLosses) {
+  constexpr std::uint64_t kLast = handoff::ReleaseBook::kMostLost + 1;
+  const Address sender{.incarnation = 1};
+  handoff::ReleaseBook book;
+  const auto ask = [&](const handoff::ReleaseQuestion& question) {
+    return book.handle({sender}, std::as_bytes(std::span(&question, 1)));
+  };
+  book.add({1, 1, 1});
+  book.release({1, 1, 1});
+  for (std::uint64_t serial = 1; serial <= kLast; ++serial) {
+    book.add({1, 2, serial});
+    book.lose({1, 2, serial}, Instant());
+  }
+  EXPECT_EQ(ask({1, 1}).status, Errc::ok);
+  EXPECT_EQ(ask({2, 1}).status, Errc::peer_restarted);
+  EXPECT_EQ(ask({2, kLast}).as<handoff::ReleaseAnswer>().value().lost[0], 1U);
+}
 
 TEST_F(Releases, AreAwaitedInAnyOrder) {
   deliver(outbox, 10, 13);

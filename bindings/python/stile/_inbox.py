@@ -45,7 +45,7 @@ class Block(Owner):
     on in the inbox's memory.
 
     Its sender is told that it was not released if Ctrl-C, an exit or a cancellation leaves the
-    `with` block, or if the program ends for an exception while it has the block.
+    `with` block, or if an uncaught exception leaves the block to the interpreter's end.
     """
 
     __slots__ = ("_core", "_view", "_released", "id", "sender", "offset", "size_bytes")

@@ -34,10 +34,10 @@ SENDERS, PROGRAMS = 3, 2
 
 
 class Agent:
-    def __init__(self, folder: Path, block_bytes: int = 4096):
+    def __init__(self, folder: Path, block_bytes: int = 4096, slots: int = 32):
         self.socket = folder / "inbox"
         self._command = [Path(stile.__file__).parents[2] / "stile", "agent"]
-        self._command += ["--inbox", self.socket, "--inbox-slots", "32"]
+        self._command += ["--inbox", self.socket, "--inbox-slots", str(slots)]
         self._command += ["--inbox-block-size", str(block_bytes), "--log-level", "off"]
         self._command += ["--region-file", folder / "region", "--region-size", "4096"]
         self._command += ["--control-socket", folder / "control"]

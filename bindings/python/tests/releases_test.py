@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 import stile
 from agent_faults_test import Agent
-from support import PATIENCE_S
+from support import PATIENCE_S, eventually
 
 Boxes = tuple[stile.Outbox, stile.Inbox]
 
@@ -217,6 +217,13 @@ def test_a_program_that_dies_with_a_block_has_not_released_it(tmp_path: Path) ->
         ("block.release(); raise MemoryError", True),
         ("with block: raise ValueError", True),
         ("pass", True),
+        pytest.param(
+            "[(block, block := None), sys.exit(1)]",
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, reason="journal/bugs/crashed-receiver-releases-its-blocks.md"
+            ),
+        ),
     ],
 )
 def test_nor_has_one_that_an_exception_ends(end: str, is_released: bool, tmp_path: Path) -> None:
@@ -230,6 +237,24 @@ def test_nor_has_one_that_an_exception_ends(end: str, is_released: bool, tmp_pat
             failure = pytest.raises(stile.Closed, match="ids 7")
             with contextlib.nullcontext() if is_released else failure:
                 outbox.flush(PATIENCE_S, until="released")
+    finally:
+        agent.end(signal.SIGKILL)
+
+
+def test_a_burst_of_interrupts_keeps_no_slot_of_a_paused_agent(tmp_path: Path) -> None:
+    (agent := Agent(tmp_path, slots=1024)).start()
+    try:
+        with stile.Node() as node, stile.Outbox(node, agent.address) as outbox:
+            for _ in range(1024):
+                outbox.send(b"block")
+        with stile.Inbox.attach(agent.socket) as inbox:
+            blocks = [inbox.receive(PATIENCE_S) for _ in range(1024)]
+            agent.pause()
+            for block in blocks:
+                with contextlib.suppress(KeyboardInterrupt), block:
+                    raise KeyboardInterrupt
+            agent.process.send_signal(signal.SIGCONT)
+            eventually(lambda: inbox.status().taken == 0)
     finally:
         agent.end(signal.SIGKILL)
 

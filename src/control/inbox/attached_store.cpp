@@ -59,11 +59,11 @@ class AttachedStore final : public handoff::BlockStore {
 
   void release(std::size_t offset) noexcept override {
     file_.note_release(offset / file_.block_bytes());
-    releases_.add(offset);
+    releases_.add({.kind = Kind::release, .offset = offset});
   }
 
   void abandon(std::size_t offset) noexcept override {
-    tell({.kind = Kind::abandon, .offset = offset});
+    releases_.add({.kind = Kind::abandon, .offset = offset});
   }
 
   Result<InboxStatus> status() override {

@@ -22,7 +22,7 @@ struct LoanRequest {
     /// It has taken a block from the file. This only keeps the server's counts fresh.
     taken,
     release,
-    /// A release of a block that was damaged. Only for a file that has checks.
+    /// A release of a block that was damaged, or not used. Only for a file that has checks.
     abandon,
   };
 

@@ -3,7 +3,6 @@
 #include <poll.h>
 #include <sys/socket.h>
 
-#include "control/inbox/loans.hpp"
 #include "os/thread.hpp"
 #include "os/uncancellable.hpp"
 
@@ -20,10 +19,10 @@ bool has_room(const os::File& socket, int timeout_ms) {
 
 }  // namespace
 
-void ReleaseQueue::add(std::size_t offset) noexcept try {
+void ReleaseQueue::add(const LoanRequest& request) noexcept try {
   const os::Uncancellable uncancellable;
   const std::lock_guard lock(mutex_);
-  offsets_.push_back(offset);
+  requests_.push_back(request);
   if (has_thread_ || send_some()) return;
   thread_ =
       os::start_thread<std::jthread>([this](const std::stop_token& stop) { send_the_rest(stop); });
@@ -33,11 +32,9 @@ void ReleaseQueue::add(std::size_t offset) noexcept try {
 }
 
 bool ReleaseQueue::send_some() {
-  for (; !offsets_.empty() && has_room(socket_, 0); offsets_.pop_back()) {
-    const LoanRequest request{.kind = LoanRequest::Kind::release, .offset = offsets_.back()};
-    ::send(socket_.get(), &request, sizeof request, MSG_NOSIGNAL);
-  }
-  return offsets_.empty();
+  for (; !requests_.empty() && has_room(socket_, 0); requests_.pop_back())
+    ::send(socket_.get(), &requests_.back(), sizeof(LoanRequest), MSG_NOSIGNAL);
+  return requests_.empty();
 }
 
 void ReleaseQueue::send_the_rest(const std::stop_token& stop) {

@@ -1,4 +1,4 @@
-// Tells an InboxServer of releases, and never waits for one that is paused.
+// Tells an InboxServer of releases and abandons, and never waits for one that is paused.
 #pragma once
 
 #include <cstddef>
@@ -6,6 +6,7 @@
 #include <thread>
 #include <vector>
 
+#include "control/inbox/loans.hpp"
 #include "os/file.hpp"
 
 namespace stile::control {
@@ -16,8 +17,8 @@ class ReleaseQueue {
   explicit ReleaseQueue(const os::File& socket) : socket_(socket) {}
 
   /// After this, add() needs no memory.
-  void reserve(std::size_t slots) { offsets_.reserve(slots); }
-  void add(std::size_t offset) noexcept;
+  void reserve(std::size_t slots) { requests_.reserve(slots); }
+  void add(const LoanRequest& request) noexcept;
 
  private:
   /// True if none is left.
@@ -26,7 +27,7 @@ class ReleaseQueue {
 
   const os::File& socket_;
   std::mutex mutex_;
-  std::vector<std::size_t> offsets_;
+  std::vector<LoanRequest> requests_;
   bool has_thread_ = false;
   std::jthread thread_;
 };

@@ -40,11 +40,20 @@ void ReleaseBook::add(const BlockName& block) {
   }
   by_age_.splice(by_age_.end(), by_age_, known->second);
   unreleased_ += known->second->lost_at.emplace(block.serial, kNever).second ? 1 : 0;
-  while (streams_.size() > kMostStreams || unreleased_ > most_unreleased_) {
+  if (streams_.size() > kMostStreams) {
     unreleased_ -= by_age_.front().lost_at.size();
     streams_.erase(by_age_.front().name);
     by_age_.pop_front();
   }
+  if (unreleased_ > most_unreleased_) forget_some();
+}
+
+// The older half of the stream that has most. Its sender has probably heard of them.
+void ReleaseBook::forget_some() {
+  Stream& stream = *std::ranges::max_element(
+      by_age_, {}, [](const Stream& each) { return each.lost_at.size(); });
+  for (std::size_t left = (stream.lost_at.size() + 1) / 2; left > 0; --left, --unreleased_)
+    stream.known_from = stream.lost_at.extract(stream.lost_at.begin()).key() + 1;
 }
 
 void ReleaseBook::release(const BlockName& block) noexcept {

@@ -46,6 +46,7 @@ class ReleaseBook final : public CallHandler {
 
   [[nodiscard]] Stream* find(const StreamName& name);
   [[nodiscard]] bool owes_news();
+  void forget_some();
 
   node::Mutex mutex_;
   std::list<Stream> by_age_;  // Of their latest blocks.

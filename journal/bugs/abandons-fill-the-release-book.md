@@ -1,0 +1,13 @@
+# After 65,536 lost blocks, a sound sender was told `peer_restarted` for released ones
+
+**Status:** fixed. Deaths could always fill the book, and [an earlier fix](crashed-receiver-releases-its-blocks.md) let cancellations do it.
+
+**Found by** an independent model that tried to break that fix.
+
+**How it showed.** A receiver shed one sender's requests by a timeout around `with block`. At the 66th thousand, another sender's flush failed, though all its blocks had been released.
+
+**Cause.** A full book forgot whole streams, the oldest first, whether or not they had lost anything.
+
+**Fix.** It forgets the older half of what the fullest stream has lost. Only a question about those gets `peer_restarted`.
+
+**Test.** `AReleaseBook.ThatIsFullForgetsOnlyOldLosses`.
