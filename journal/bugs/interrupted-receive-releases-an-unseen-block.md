@@ -10,4 +10,6 @@
 
 **Fix.** A block that the program was never given is abandoned, so its sender's flush names it. It still [dies with that program](untaken-blocks-die-with-their-receiver.md), like one that a killed program holds. To give it back to the agent would put it behind later blocks that others have taken.
 
-**Test.** `test_nor_has_one_that_was_interrupted_before_it_was_given_it` in bindings/python/tests/releases_test.py.
+A second tester found that 2% of interrupts still came as `with block` was entered, which dropped it too. So `__enter__` is now in C, where no handler runs.
+
+**Test.** `test_nor_has_one_that_was_interrupted_before_it_was_given_it` and `test_no_handler_of_signals_runs_as_a_with_block_is_entered` in bindings/python/tests/releases_test.py.

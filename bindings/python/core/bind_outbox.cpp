@@ -116,6 +116,8 @@ class OwnedOutbox {
     if (flush.error) throw Failure(*flush.error);
   }
 
+  void end_flush(const Flush& flush) { losses_->end_flush(flush); }
+
   /// One more than the number of the last block.
   [[nodiscard]] std::uint64_t numbered() const { return numbered_; }
 
@@ -215,6 +217,7 @@ void bind_outbox(py::module_& module) {
       .def("wait", &OwnedOutbox::wait)
       .def("begin_flush", &OwnedOutbox::begin_flush)
       .def("raise_loss", &OwnedOutbox::raise_loss)
+      .def("end_flush", &OwnedOutbox::end_flush)
       .def("numbered", &OwnedOutbox::numbered)
       .def("flush_released", &OwnedOutbox::flush_released)
       .def("await_releases", &OwnedOutbox::await_releases)

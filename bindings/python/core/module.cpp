@@ -105,6 +105,15 @@ void after_new(const py::list& classes, py::object call) {
   }
 }
 
+/// An `__enter__` that returns its object, and at which no signal handler can raise.
+py::object make_enter() {
+  static PyMethodDef definition{
+      "__enter__", [](PyObject* /*module*/, PyObject* self) { return Py_NewRef(self); }, METH_O,
+      nullptr};
+  const py::object function = made_by([] { return PyCFunction_New(&definition, nullptr); });
+  return made_by([&] { return PyInstanceMethod_New(function.ptr()); });
+}
+
 /// A `__del__` that calls `_finalize()`, and again if that raises. One that is written in Python
 /// can have a signal handler raise at its first step, and then never runs.
 py::object make_finalizer() {
@@ -196,6 +205,7 @@ PYBIND11_MODULE(_core, module) {
   module.attr("VERSION") = STILE_VERSION;
 
   module.def("after_new", &after_new);
+  module.attr("enter") = make_enter();
   module.attr("finalizer") = make_finalizer();
   module.def("set_error_classes", &set_error_classes);
   module.def("before_exec", &before_exec);

@@ -54,7 +54,7 @@ class StorageLock {
   bool is_undone_ = false;
 };
 
-PyMethodDef* own_numpy = nullptr;
+PyCFunctionWithKeywords own_numpy = nullptr;
 PyTypeObject* tensor_type = nullptr;
 std::size_t flag_offset = 0;
 
@@ -81,10 +81,7 @@ bool fix_storage_of(PyObject* view) {
 }
 
 PyObject* watched_numpy(PyObject* tensor, PyObject* arguments, PyObject* keywords) {
-  PyObject* const own = PyCFunction_New(own_numpy, tensor);
-  if (own == nullptr) return nullptr;
-  PyObject* view = PyObject_Call(own, arguments, keywords);
-  Py_DECREF(own);
+  PyObject* view = own_numpy(tensor, arguments, keywords);
   if (view != nullptr && !fix_storage_of(view)) Py_CLEAR(view);
   return view;
 }
@@ -106,18 +103,12 @@ bool is_storage_locked(std::uintptr_t id) {
 // its identity, and torch's compiler would compile such a frame.
 void watch_views(PyObject* numpy, std::size_t offset) {
   if (own_numpy != nullptr || !Py_IS_TYPE(numpy, &PyMethodDescr_Type)) return;
-  auto& method = *reinterpret_cast<PyMethodDescrObject*>(numpy);
-  static PyMethodDef watched;
-  watched = {method.d_method->ml_name, std::bit_cast<PyCFunction>(&watched_numpy),
-             METH_VARARGS | METH_KEYWORDS, method.d_method->ml_doc};
-  const auto model =
-      py::reinterpret_steal<py::object>(PyDescr_NewMethod(PyDescr_TYPE(numpy), &watched));
-  if (!model) throw py::error_already_set();
-  if (own_numpy != nullptr) return;  // A collection may have let another thread run.
+  PyMethodDef& method = *reinterpret_cast<PyMethodDescrObject*>(numpy)->d_method;
+  if (method.ml_flags != (METH_VARARGS | METH_KEYWORDS)) return;  // Before torch 1.13.
   tensor_type = PyDescr_TYPE(numpy);
   flag_offset = offset;
-  method.vectorcall = reinterpret_cast<PyMethodDescrObject*>(model.ptr())->vectorcall;
-  own_numpy = std::exchange(method.d_method, &watched);
+  own_numpy = std::bit_cast<PyCFunctionWithKeywords>(
+      std::exchange(method.ml_meth, std::bit_cast<PyCFunction>(&watched_numpy)));
 }
 
 bool unlock_all_storages() {

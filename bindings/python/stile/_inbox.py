@@ -12,6 +12,7 @@ import sys
 import time
 import weakref
 from collections.abc import AsyncIterator, Iterator
+from typing import TYPE_CHECKING
 
 from . import _core, _waiting, _work
 from ._closing import Closing, Owner
@@ -89,8 +90,12 @@ class Block(Owner):
         if "torch" in sys.modules and (view := kept()) is not None:
             weakref.finalize(view, id, memory).atexit = False
 
-    def __enter__(self) -> Block:
-        return self
+    if TYPE_CHECKING:
+
+        def __enter__(self) -> Block: ...
+
+    else:
+        __enter__ = _core.enter  # Ctrl-C in one of Python's would drop the block, as if used.
 
     def __exit__(self, *exception: object) -> None:
         if self._released:

@@ -2,7 +2,6 @@
 
 from __future__ import annotations
 
-import contextlib
 import functools
 import operator
 from collections.abc import Callable, Generator, Hashable
@@ -63,7 +62,7 @@ class _ReleaseFlush:
     def __init__(self, outbox: Outbox):
         self._work = work = outbox._work
         # In this order, since other threads may send, and end flushes, meanwhile.
-        self.end, self._plain = work.core.numbered(), work.core.begin_flush()
+        self.end, self.plain = work.core.numbered(), work.core.begin_flush()
         self._kept = dict(outbox._kept)
         self._until = _core.UntilReleased(outbox._unreported, self.end)
 
@@ -77,20 +76,13 @@ class _ReleaseFlush:
                 late = Timeout(f"peer {self._work.peer.lanes[0]}: not released after {timeout} s")
                 return False, self._name_blocks_in(late)
         except Error as error:
-            self._end()
             return True, self._name_blocks_in(error)
-        self._end()
         return True, None
 
     def _name_blocks_in(self, error: Error) -> Error:
         blocks = self._until.unreleased()
         error.unreleased = [UnreleasedBlock(id, self._kept.get(number)) for number, id in blocks]
         return error
-
-    def _end(self) -> None:
-        self._work.has_sent(self._plain.count())
-        with contextlib.suppress(Error):  # The blocks that failed have been named.
-            self._work.core.raise_loss(self._plain)
 
 
 def _awaits_releases(until: Until) -> bool:
@@ -240,9 +232,12 @@ class Outbox(Closing):
     def _report(self, flush: _ReleaseFlush, timeout: float | None) -> None:
         has_ended, error = flush.conclude(timeout)
         self._let_go_of_released()
-        # Last, and with no call, at which Ctrl-C could take the outcome's place.
-        if has_ended and self._unreported < flush.end:
-            self._unreported = flush.end
+        if has_ended:
+            self._work.has_sent(flush.plain.count())
+            self._work.core.end_flush(flush.plain)  # The blocks that failed have been named.
+            # Last, and with no call, at which Ctrl-C could take the outcome's place.
+            if self._unreported < flush.end:
+                self._unreported = flush.end
         if error is not None:
             try:
                 raise error from None

@@ -105,7 +105,7 @@ def expect_the_lost_block(outbox: stile.Outbox) -> None:
     outbox.flush(PATIENCE_S, until="released")
 
 
-@pytest.mark.parametrize("step", ["await_releases", "flush_released", "raise_loss", "unreleased"])
+@pytest.mark.parametrize("step", ["await_releases", "flush_released", "unreleased", "end_flush"])
 def test_a_flush_that_is_interrupted_as_it_fails_leaves_its_failure_to_the_next(
     boxes: Boxes, monkeypatch: pytest.MonkeyPatch, step: str
 ) -> None:
@@ -122,6 +122,19 @@ def test_a_flush_that_is_interrupted_as_it_fails_leaves_its_failure_to_the_next(
         patch.setattr(stile._core.Outbox, step, interrupted)
         boxes[0].flush(PATIENCE_S, until="released")
     expect_the_lost_block(boxes[0])
+
+
+def test_and_to_a_plain_one(boxes: Boxes, monkeypatch: pytest.MonkeyPatch) -> None:
+    def interrupted(*_: object) -> None:
+        raise KeyboardInterrupt
+
+    outbox, _ = boxes
+    outbox.send(bytes(65))
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(stile._core.Outbox, "unreleased", interrupted)
+        outbox.flush(PATIENCE_S, until="released")
+    with pytest.raises(stile.InvalidArgument, match="too long"):
+        outbox.flush(PATIENCE_S)
 
 
 def test_so_does_a_task_that_is_cancelled_as_it_is_woken(
@@ -239,6 +252,16 @@ def test_nor_has_one_that_an_exception_ends(end: str, is_released: bool, tmp_pat
                 outbox.flush(PATIENCE_S, until="released")
     finally:
         agent.end(signal.SIGKILL)
+
+
+def test_no_handler_of_signals_runs_as_a_with_block_is_entered(boxes: Boxes) -> None:
+    outbox, inbox = boxes
+    outbox.send(b"block")
+    block, calls = inbox.receive(PATIENCE_S), []
+    sys.setprofile(lambda frame, event, _: event == "call" and calls.append(frame.f_code.co_name))
+    with block as entered:
+        sys.setprofile(None)
+    assert entered is block and calls == []
 
 
 def test_a_burst_of_interrupts_keeps_no_slot_of_a_paused_agent(tmp_path: Path) -> None:

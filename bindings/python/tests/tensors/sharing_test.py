@@ -54,12 +54,14 @@ def test_a_view_that_is_taken_during_a_loan_keeps_its_tensor_in_place(take: str)
     run_program(source)
 
 
-def test_a_view_by_a_method_from_before_the_first_loan_keeps_its_tensor_in_place() -> None:
-    source = """
+@pytest.mark.parametrize("take", ["unbound(tensor)", "bound()"])
+def test_a_view_by_a_method_from_before_the_first_loan_keeps_its_tensor_in_place(take: str) -> None:
+    source = f"""
         import stile, torch
-        to_numpy, node, tensor = torch.Tensor.numpy, stile.Node(), torch.ones(1024)
+        node, tensor = stile.Node(), torch.ones(1024)
+        unbound, bound = torch.Tensor.numpy, tensor.numpy
         with node.register(tensor):
-            view = to_numpy(tensor)
+            view = {take}
         print(tensor.untyped_storage().resizable())
     """
     assert run_program(source) == "False\n"
