@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 37 are open, 108 fixed in part and 819 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 37 are open, 100 fixed in part and 827 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -45,6 +45,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [A drain succeeded under the blocks of a sender whose firewall rejects](drain-takes-a-firewall-for-a-death.md)
 - [Sixteen seeds in a million miss a deadline or a sound lane](sixteen-seeds-in-a-million.md)
 - [Late and lossy lanes hide clear ones that have come back](lossy-lanes-hide-clear-ones.md)
 - [A sender that was paused in a first contact got peer_restarted from a living peer](paused-first-contact-is-told-of-a-restart.md)
@@ -77,17 +78,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [On a link of 2 Mbit/s or less with a deep queue, a living peer can be failed](x23-creeping-link-fails-living-peer.md)
 - [A node that takes a lost peer's ports answers for it](x08-newcomer-answers-for-a-lost-peer.md)
 - [Blocks and notifications that a program has not taken die with it](untaken-blocks-die-with-their-receiver.md)
-- [While a receiver's clock was slewed, a released or failed write landed afterwards](slewed-clock-lets-failed-write-land.md)
-- [After a host's ranks restarted, one answered for another](restarted-rank-answers-for-its-neighbour.md)
-- [A NIXL program that waited on its node's notifications never woke](nixl-notifications-wake-no-waiter.md)
-- [While a clock was slewed, a Mooncake write succeeded into a later buffer](mooncake-slewed-clock-writes-into-later-buffer.md)
-- [An LMCache WRITE that outlasts its timeout overwrites the peer's own cache](lmcache-timed-out-write-poisons-peer.md)
-- [LMCache serves another prompt's cache, after a READ outlasts its timeout](lmcache-timed-out-read-poisons-cache.md)
 - [The next agent gave out blocks that were damaged in the inbox's file](inbox-file-damage-is-delivered.md)
 - [After a long batch, Stile trimmed the application's heap, which stopped its threads](heap-trim-freezes-the-application.md)
 - [A GPU that has hung can finish a copy after `device_failed`](gpu-copy-cannot-be-recalled.md)
 - [Stile could pass a plain copy, spoil a capture, and flood the driver](gpu-calls-and-the-applications-own.md)
-- [A dead sender's write landed on a later transfer that had succeeded](dead-senders-write-destroys-confirmed-transfer.md)
 - [After 16,384 outboxes had come and gone, one busy sender kept new ones out](old-inbox-admits-no-new-sender.md)
 - [One sender's wrong clock made a long-lived receiver fail other senders' notifications](wrong-clock-spoils-notification-ledger.md)
 The title is of the whole bug. The entry's first lines say what is left.
@@ -124,7 +118,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [In an uneven crowd on a very slow link, more endpoints fail at the limit of 30 s than used to](uneven-crowd-fails-more-at-30s.md)
 - [An outage of 1.2 s failed an endpoint, if what came back was a fallback that it had never used](unused-fallback-waits-for-arp.md)
 - [A node on wildcards disowned its address once the first card had lost its own](wildcard-disowns-lost-address.md)
-- [WRITEs into the same bytes land out of order if they go to two agents of one process](two-agents-one-pool-lose-order.md)
 - [An expired request's metadata reads the next request's buffer](nixl-old-metadata-reads-next-buffer.md)
 - [Deregistering a tensor breaks transfers to a view of it that is still registered](nixl-outer-deregistration-breaks-inner.md)
 - [A peer's put killed a receiver whose file was truncated or could not grow](x15-peer-kills-receiver-by-sigbus.md)
@@ -154,10 +147,10 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A claimant ousted a holder that was answering and renewing](x31-stale-verdict-ousts-living-holder.md)
 - [A dead sender's write lands on what its receiver has put there since](dead-senders-write-lands-on-receivers-own-bytes.md)
 - [After etcd loses data, a name can lead to a replaced node that still runs](restore-leads-name-to-replaced-node.md)
-- [A container's restart discarded a killed agent's confirmed blocks](container-restart-discards-blocks.md)
 
 ## Fixed
 
+- [WRITEs into the same bytes land out of order if they go to two agents of one process](two-agents-one-pool-lose-order.md)
 - [A drain took a node on its own host for a living sender's successor](drain-takes-a-neighbour-for-a-successor.md)
 - [A drain never told a sender whose only usable lane looked local](drain-never-dials-a-local-lane.md)
 - [A dead sender with a dead lane held a drain for 48 s](dead-lane-makes-a-dead-sender-hold-a-drain.md)
@@ -166,7 +159,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A drain took its own host's refusal for a sender's death](drain-takes-its-own-refusal-for-a-death.md)
 - [After an outage, a dial that TCP had repeated passed for a queue of 890 ms](repeated-dial-passes-for-a-full-queue.md)
 - [Without datagrams, resets fail beside a lane that their siblings have found](sibling-resets-miss-a-sound-lane.md)
-- [A drain succeeded under the blocks of a sender whose firewall rejects](drain-takes-a-firewall-for-a-death.md)
 - [Two verdicts behind a queue came just over 250 ms late](verdicts-behind-a-queue-come-late.md)
 - [A transfer fails at its deadline, though its fallback has just come back](transfer-misses-a-late-fallback.md)
 - [A serialized list outlived its buffer, in a pool that was registered later](nixl-list-outlives-its-buffer-in-a-later-pool.md)
@@ -1027,3 +1019,11 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [An exit hung on a full inbox](x16-exit-hangs-on-a-full-inbox.md)
 - [A starting agent told waiting senders that it had no inbox](x24-starting-agent-says-not-found.md)
 - [One sender made an inbox forget another](x33-inbox-forgets-a-sender-in-an-outage.md)
+- [While a receiver's clock was slewed, a released or failed write landed afterwards](slewed-clock-lets-failed-write-land.md)
+- [While a clock was slewed, a Mooncake write succeeded into a later buffer](mooncake-slewed-clock-writes-into-later-buffer.md)
+- [After a host's ranks restarted, one answered for another](restarted-rank-answers-for-its-neighbour.md)
+- [A NIXL program that waited on its node's notifications never woke](nixl-notifications-wake-no-waiter.md)
+- [An LMCache WRITE that outlasts its timeout overwrites the peer's own cache](lmcache-timed-out-write-poisons-peer.md)
+- [LMCache serves another prompt's cache, after a READ outlasts its timeout](lmcache-timed-out-read-poisons-cache.md)
+- [A dead sender's write landed on a later transfer that had succeeded](dead-senders-write-destroys-confirmed-transfer.md)
+- [A container's restart discarded a killed agent's confirmed blocks](container-restart-discards-blocks.md)

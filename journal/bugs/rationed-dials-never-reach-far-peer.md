@@ -17,6 +17,6 @@ The simulator then showed that a connection was given up after 200 ms without an
 **Cost.** On a ration, a first contact whose first lane is dead takes 500 ms, where it took 250.
 
 **Test.** `LongLane.IsReachedWithOneDescriptor`, `AFallbackIsReachedWithOneDescriptorBesideAShortFabric`, `AFirstContactWithOneDescriptorReachesAFarPeer` and `AndAFarFallbackThatHasNeverBeenUsed` in tests/protocol/recovery_test.cpp, which fail without the fix.
-`ReturningLane.KnownIssueWithOneConnectionALongFallbackThatIsNewMissesItsTurn` shows what is left.
+A test that was expected to fail showed what was left, until the watch.
 
 **With the watch.** A lane that has answered a datagram earns a long turn. `ReturningLane.WithOneConnectionALongFallbackThatIsNewIsFound` requires it.

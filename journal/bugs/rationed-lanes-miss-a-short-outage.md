@@ -21,6 +21,6 @@ No schedule can do without that round. It would take a question that needs no de
 **Cost.** An endpoint on a ration dials some 20 times a second while it hears nothing, where it dialled 4 times. A node still sends a silent port only 500 dials a second.
 
 **Test.** `OutageTimed.IsOutlivedByEndpointsThatHaveOneDescriptorEach` in tests/ports/outage_test.cpp, and `ReturningLane.IsFoundWithOneConnectionIfThereIsTimeToTryEachLane` and `WideFabric.*` in tests/protocol/recovery_test.cpp,
-which fail without the fix. The simulator's `rationed` and `eclipse` weathers have rations. `ReturningLane.KnownIssueWithOneConnectionItNeedsMoreThanTwoRoundTrips` shows what is left.
+which fail without the fix. The simulator's `rationed` and `eclipse` weathers have rations. A test that was expected to fail showed what was left, until the watch.
 
 **With the watch.** That datagram now exists, and asks every lane at once. `ReturningLane.WithOneConnectionItNeedsOnlyTwoRoundTrips` requires what the known issue's test showed to be missing. Without datagrams, each lane is tried before the peer fails (`WideFabric.HasEveryLaneTriedWithOneDescriptor`), but one that returns after its try is missed.

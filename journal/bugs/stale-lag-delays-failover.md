@@ -13,6 +13,6 @@ But [a starved receiver](senders-dial-a-starved-receiver-to-death.md) then faile
 
 **Fix.** The lag is forgotten once the target has answered a sibling that asked 100 ms later, and half that lag later. Its thread has then been past this endpoint's question. The starved receiver's senders have no siblings, and nor has a lone endpoint, which still waits.
 
-**Test.** `ATargetThatLags.IsGivenNoTimeForThat...`, and `ATargetThatLags.KnownIssueAFailoverTakesOverASecond` in tests/protocol/schedule_test.cpp.
+**Test.** Its first tests went with the old search. The next paragraph has those of today.
 
 **With the watch.** A datagram waits for no I/O thread, so one is sent after 200 ms whatever the lag, and shows whether the fabric is dark. `ATargetThatLags.IsLookedForOnItsFallbackAsSoonAsDatagramsShowItsFabricDark` in tests/protocol/target_lag_test.cpp requires the fallback by 220 ms. Without datagrams it still takes twice the lag and 250 ms (`AndWithoutThemOnceItsProbesAreOverdue`).

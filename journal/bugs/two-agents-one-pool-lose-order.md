@@ -1,6 +1,6 @@
 # WRITEs into the same bytes land out of order if they go to two agents of one process
 
-**Status:** fixed in part: writes through two mappings of a device or a System V segment still land out of order.
+**Status:** fixed. [Devices and System V segments](two-mappings-of-one-file.md) came later.
 
 **Found by** an independent model that tested NIXL and vLLM.
 

@@ -2,7 +2,12 @@
 
 These were seen on older code, or inferred from the design. None has a test.
 
-- A shortage of memory inside libcurl or its TLS library may end the process, and not just fail one request.
+- A shortage of memory inside libcurl or its TLS library may end the process, and not just fail one request. So may one [just as a thread starts](new-thread-without-memory-ends-python.md).
+- A child that is forked just as a lookup of etcd's host name ends, after over 100 ms, [may hang in its registry](python-forked-child-hangs-in-resolving-etcd.md).
+- A `fork()` opens and closes no connection for about 20 ms a GiB, so a process of 100 GiB may miss the two seconds.
+- A relay once reported that [2 of 4,864 flipped bits were not repaired](../flipping-bits-under-load.md#two-flips-that-were-not-repaired). 146,000 later flips held.
+- That a lost RDMA card has stopped writing is [inferred from sysfs](../rdma-reads.md), which has been seen only on Soft-RoCE.
+- With the old search, dead peers behind a foreign queue [took 13.6 s to fail](../faults-against-0.4.md) in one run of seven, and three other failures came late.
 - Late in an outage, a fabric lane that passes only handshakes [may hide a sound one with a much longer RTT](../when-a-split-heals.md#a-false-leader). A live peer [has also failed](../breaking-names-nixl-and-rdma.md) when data returned 110 ms before the deadline.
 - Behind a relay that still took connections, on busy cores, [an outcome took 2.43 s](../checking-every-promise.md#what-was-found).
 - A live peer was reported as failed [once under TSan](../bugs-found.md#not-explained-a-cold-endpoint-failed-under-tsan), and [once on a saturated thread that shared its core](../tests-that-failed-by-chance.md#running-them-crowded).

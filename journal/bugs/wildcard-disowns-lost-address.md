@@ -12,4 +12,4 @@
 
 **What is left.** Such a node sees the same as one whose old first address has gone to another node, whose second address has then come here. To answer would take that node's lookups, so the rule stays.
 
-**Test.** `Ports.ANodeOnWildcardsStillAnswersToAnAddressWhoseFirstLaneItHasLost` in tests/ports/link_state_test.cpp, which fails without the fix, and `AHost.*` there. tests/known/wildcard-disowns-lost-address is expected to fail.
+**Test.** `Ports.ANodeOnWildcardsStillAnswersToAnAddressWhoseFirstLaneItHasLost` in tests/ports/link_state_test.cpp, which fails without the fix, and `AHost.*` there. `LostAddressTimed.KnownIssueTypedTextThatBeginsWithItDoesNotMatch` in tests/ports/identity_test.cpp is expected to fail.
