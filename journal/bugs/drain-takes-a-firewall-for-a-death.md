@@ -1,6 +1,6 @@
 # A drain succeeded under the blocks of a sender whose firewall rejects
 
-**Status:** fixed in part: only if the sender has been heard while its ports refused.
+**Status:** fixed, if the sender has been heard while its ports refused.
 
 **Found by** an independent model that tried to break the fixes of drains. 0.4.0 has it too.
 
