@@ -1,6 +1,7 @@
 #include <pybind11/stl/filesystem.h>
 
 #include "bindings.hpp"
+#include "handoff/inbox/block_store.hpp"
 #include "memory.hpp"
 #include "stile/inbox.hpp"
 
@@ -13,15 +14,20 @@ struct Pool {
   std::size_t kept_by_views = 0;
 };
 
+/// The program is ending for an exception, which is about to drop its blocks.
+bool has_crashed = false;
+
 /// A block stays in its slot for as long as Python has any way to reach its bytes.
 struct Tenancy {
   ~Tenancy() {
     if (is_released) --pool->kept_by_views;
+    if (block && !is_used) handoff::Unused::abandon(*block);
   }
 
   std::shared_ptr<Pool> pool;
   Result<Block> block = fail(Errc::invalid_argument);
   bool is_released = false;
+  bool is_used = false;  ///< Whether its sender may think so, once it has gone.
 };
 
 /// The caller makes it, so that nothing is left to allocate once a block has been taken.
@@ -31,7 +37,9 @@ class OwnedBlock {
   OwnedBlock(const OwnedBlock&) = delete;
   OwnedBlock& operator=(const OwnedBlock&) = delete;
   ~OwnedBlock() {
-    if (is_filled && tenancy_) leave_to_views();
+    if (!is_filled || !tenancy_) return;
+    if (has_crashed) tenancy_->is_used = false;
+    leave_to_views();
   }
 
   void fill(Block block, std::shared_ptr<Pool> pool) {
@@ -58,6 +66,8 @@ class OwnedBlock {
     must(get().data());
     leave_to_views();
   }
+
+  void set_used(bool is_used) const { tenancy().is_used = is_used; }
 
   std::uint64_t id = 0;
   bool is_filled = false;
@@ -159,9 +169,11 @@ class OwnedInbox {
 }  // namespace
 
 void bind_inbox(py::module_& module) {
+  module.def("note_crash", [] { has_crashed = true; });
   py::class_<OwnedBlock>(module, "Block")
       .def(py::init<>())
       .def_readonly("is_filled", &OwnedBlock::is_filled)
+      .def_property("is_used", nullptr, &OwnedBlock::set_used)
       .def("label", &OwnedBlock::label)
       .def("memory", &OwnedBlock::memory)
       .def("release", &OwnedBlock::release);

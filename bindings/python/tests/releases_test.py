@@ -1,6 +1,7 @@
 """A sender learns which blocks its receiver has finished with."""
 
 import asyncio
+import contextlib
 import signal
 import subprocess
 import sys
@@ -85,7 +86,81 @@ def test_to_await_a_release_does_not_list_the_backlog_at_each_ring(
         await asyncio.wait_for(flush, PATIENCE_S)
 
     asyncio.run(both())
-    assert len(lists) == 2 and lists[0] > 0 == lists[1]
+    assert lists == [0]
+
+
+def lose_a_block(boxes: Boxes) -> None:
+    outbox, inbox = boxes
+    outbox.send(b"lost", 1).wait(PATIENCE_S)
+    inbox.close()
+
+
+def expect_the_lost_block(outbox: stile.Outbox) -> None:
+    for _ in range(100):  # Enough for it to look which buffers it may let go of.
+        with pytest.raises(stile.Error):
+            outbox.send(b"later", 2).wait(PATIENCE_S)
+    with pytest.raises(stile.Closed) as raised:
+        outbox.flush(PATIENCE_S, until="released")
+    assert raised.value.unreleased == [(1, b"lost")] + 100 * [(2, b"later")]
+    outbox.flush(PATIENCE_S, until="released")
+
+
+@pytest.mark.parametrize("step", ["await_releases", "flush_released", "raise_loss", "unreleased"])
+def test_a_flush_that_is_interrupted_as_it_fails_leaves_its_failure_to_the_next(
+    boxes: Boxes, monkeypatch: pytest.MonkeyPatch, step: str
+) -> None:
+    real = getattr(stile._core.Outbox, step)
+
+    def interrupted(*arguments: object) -> bool:
+        with contextlib.suppress(stile.Error):
+            if real(*arguments) is False:
+                return False
+        raise KeyboardInterrupt
+
+    lose_a_block(boxes)
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(stile._core.Outbox, step, interrupted)
+        boxes[0].flush(PATIENCE_S, until="released")
+    expect_the_lost_block(boxes[0])
+
+
+def test_so_does_a_task_that_is_cancelled_as_it_is_woken(
+    boxes: Boxes, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    real = stile._core.Outbox.await_releases
+
+    async def cancelled() -> None:
+        def cancelling(*arguments: object) -> bool:
+            if has_ended := real(*arguments):
+                flush.cancel()
+            return has_ended
+
+        flush = asyncio.create_task(boxes[0].flush_async(until="released"))
+        with monkeypatch.context() as patch, pytest.raises(asyncio.CancelledError):
+            patch.setattr(stile._core.Outbox, "await_releases", cancelling)
+            await flush
+
+    lose_a_block(boxes)
+    asyncio.run(cancelled())
+    expect_the_lost_block(boxes[0])
+
+
+def test_a_flush_has_the_buffer_of_a_block_whose_send_has_not_returned(
+    boxes: Boxes, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    outbox, inbox = boxes
+    real, named = stile._core.Outbox.send, []
+
+    def send_then_flush(*arguments: object) -> None:
+        real(*arguments)
+        with pytest.raises(stile.Error) as raised:
+            outbox.flush(PATIENCE_S, until="released")
+        named.extend(raised.value.unreleased)
+
+    inbox.close()
+    monkeypatch.setattr(stile._core.Outbox, "send", send_then_flush)
+    outbox.send(b"lost", 1)
+    assert named == [(1, b"lost")]
 
 
 def test_kept_buffers_do_not_pile_up_with_no_flush(boxes: Boxes) -> None:
@@ -131,6 +206,58 @@ def test_a_program_that_dies_with_a_block_has_not_released_it(tmp_path: Path) ->
             assert raised.value.unreleased == [(1, None)]
     finally:
         agent.end(signal.SIGKILL)
+
+
+@pytest.mark.parametrize(
+    "end, is_released",
+    [
+        ("raise MemoryError", False),
+        ("with block: raise KeyboardInterrupt", False),
+        ("with block: sys.exit()", False),
+        ("block.release(); raise MemoryError", True),
+        ("with block: raise ValueError", True),
+        ("pass", True),
+    ],
+)
+def test_nor_has_one_that_an_exception_ends(end: str, is_released: bool, tmp_path: Path) -> None:
+    (agent := Agent(tmp_path)).start()
+    source = f"import stile, sys; block = stile.Inbox.attach(sys.argv[1]).receive()\n{end}"
+    try:
+        with stile.Node() as node, stile.Outbox(node, agent.address) as outbox:
+            outbox.send(b"block", 7)
+            program = [sys.executable, "-c", source, agent.socket]
+            subprocess.run(program, capture_output=True, timeout=PATIENCE_S)
+            failure = pytest.raises(stile.Closed, match="ids 7")
+            with contextlib.nullcontext() if is_released else failure:
+                outbox.flush(PATIENCE_S, until="released")
+    finally:
+        agent.end(signal.SIGKILL)
+
+
+@pytest.mark.parametrize("is_attached", [False, True])
+def test_nor_has_one_that_was_interrupted_before_it_was_given_it(
+    is_attached: bool, tmp_path: Path, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    def interrupted(_: object) -> None:
+        raise KeyboardInterrupt
+
+    with contextlib.ExitStack() as stack:
+        node = stack.enter_context(stile.Node())
+        if is_attached:
+            (agent := Agent(tmp_path)).start()
+            stack.callback(agent.end, signal.SIGKILL)
+            inbox, address = stile.Inbox.attach(agent.socket), agent.address
+        else:
+            inbox, address = stile.Inbox(node, 8, 64), node.address
+        outbox = stack.enter_context(stile.Outbox(node, address))
+        outbox.send(b"unseen", 7).wait(PATIENCE_S)
+        monkeypatch.setattr(stile._core.Block, "label", interrupted)
+        with pytest.raises(KeyboardInterrupt):
+            inbox.receive(PATIENCE_S)
+        inbox.close()
+        del inbox
+        with pytest.raises(stile.Closed, match="ids 7"):
+            outbox.flush(PATIENCE_S, until="released")
 
 
 def test_under_lane_faults_the_unreleased_blocks_are_named_exactly() -> None:
