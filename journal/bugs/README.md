@@ -1,12 +1,12 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 37 are open, 100 fixed in part and 827 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 37 are open, 98 fixed in part and 842 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
+- [Damage to an agent's file under a block that is still arriving goes unseen](damage-under-an-arriving-block.md)
 - [A dead pod that only a mapped port reaches holds a drain for 48 s](dead-pod-holds-a-drain.md)
-- [Short-lived pods with new addresses keep a drain from ending](pods-keep-a-drain-from-ending.md)
 - [A machine behind a queue of seconds collapses from about 80% of its packet rate](deep-queue-collapses-a-machine.md)
 - [Behind a short queue, a link at 80% barely catches up after a cut](short-queue-barely-catches-up.md)
 - [A long or lossy path that passes only datagrams gives `peer_failed` late](datagrams-alone-put-off-a-failure.md)
@@ -45,18 +45,16 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
-- [A drain succeeded under the blocks of a sender whose firewall rejects](drain-takes-a-firewall-for-a-death.md)
+- [A drain succeeded once a cut-off sender's sessions were forgotten](drain-outlasts-a-cut-off-senders-sessions.md)
 - [Sixteen seeds in a million miss a deadline or a sound lane](sixteen-seeds-in-a-million.md)
 - [Late and lossy lanes hide clear ones that have come back](lossy-lanes-hide-clear-ones.md)
 - [A sender that was paused in a first contact got peer_restarted from a living peer](paused-first-contact-is-told-of-a-restart.md)
 - [Behind a queue, a living peer that answers no datagram fails with two sound lanes](old-rank-beside-a-new-one-fails.md)
 - [Behind a queue that loses nothing, one dead lane stalls or fails a light node's contacts](dead-lane-behind-a-queue.md)
-- [A polled drain succeeded under a latecomer's blocks](polled-drain-forgets-a-latecomer.md)
 - [A slow peer kept a sound peer's work on a dead lane for 8 s](slow-peer-keeps-work-on-anothers-dead-lane.md)
 - [A queue of 100 ms or less sets no limit, however much it loses](short-queue-sets-no-limit.md)
 - [Without datagrams, an overload fails held work for living peers](overload-without-datagrams-fails-held-work.md)
 - [One burst of gets jammed a half-loaded link for good](burst-of-gets-jams-a-link-for-good.md)
-- [After the first loan of a tensor, a subclass's `numpy()` gave other values](wrapped-tensor-numpy-hides-a-subclasss-own.md)
 - [Receivers of weights followed each other in a ring, and stood still for seconds](weights-relays-follow-each-other-in-a-ring.md)
 - [A NIXL agent told whether half of a key was right](nixl-tells-a-half-right-key-from-a-wrong-one.md)
 - [An abandoned push in a slow page failed its node's other endpoints to that peer](debt-behind-a-slow-page-fails-siblings.md)
@@ -150,6 +148,21 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
+- [After the first loan of a tensor, a subclass's `numpy()` gave other values](wrapped-tensor-numpy-hides-a-subclasss-own.md)
+- [Weights whose small tensors had changed places had the same digest](weights-digest-collides-on-small-tensors.md)
+- [After the first loan of a tensor, compiled code that called `numpy()` raised `RecursionError`](torch-compile-of-numpy-recurses.md)
+- [Python: a released flush named blocks without their kept buffers](released-flush-names-blocks-without-buffers.md)
+- [A polled drain succeeded under a latecomer's blocks](polled-drain-forgets-a-latecomer.md)
+- [Short-lived pods with new addresses kept a drain from ending](pods-keep-a-drain-from-ending.md)
+- [After `stile ping` and the loss of a lane, an idle node's drain took 49 s](ping-holds-a-drain-after-a-lane-is-lost.md)
+- [Python: a released flush that was interrupted lost its failure, and the next succeeded](interrupted-released-flush-swallows-its-failure.md)
+- [Python: Ctrl-C in `receive()` lost a block, and its sender was told that it had been released](interrupted-receive-releases-an-unseen-block.md)
+- [A drain succeeded under the blocks of a sender whose firewall rejects](drain-takes-a-firewall-for-a-death.md)
+- [A drain took a moment's refusal, and the silence after it, for a death](drain-takes-a-brief-refusal-for-a-death.md)
+- [A node whose fabric was down could never be drained, once a sender had ended](drain-on-the-fallback-never-ends.md)
+- [A drain succeeded while blocks waited in an inbox that had been closed](drain-ignores-a-closed-inbox.md)
+- [Python: a program that died of an exception told senders that it had released its blocks](crashed-receiver-releases-its-blocks.md)
+- [After an `abandon()`, another transfer reported a dead peer 0.5 s late](abandon-puts-off-anothers-deadline.md)
 - [WRITEs into the same bytes land out of order if they go to two agents of one process](two-agents-one-pool-lose-order.md)
 - [A drain took a node on its own host for a living sender's successor](drain-takes-a-neighbour-for-a-successor.md)
 - [A drain never told a sender whose only usable lane looked local](drain-never-dials-a-local-lane.md)

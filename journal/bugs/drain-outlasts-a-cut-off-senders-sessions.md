@@ -1,6 +1,6 @@
 # A drain succeeded once a cut-off sender's sessions were forgotten
 
-**Status:** fixed, if the sender's datagrams still arrive.
+**Status:** fixed in part: only if the sender's datagrams still arrive.
 
 **Found by** a model that read the drain's rules, while it fixed other bugs of drains.
 
