@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 37 are open, 98 fixed in part and 842 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 37 are open, 99 fixed in part and 844 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -45,6 +45,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [A sender told a drain that it had no work, while a new endpoint of its own was still dialling](drain-misses-an-endpoint-that-is-still-dialling.md)
 - [A drain succeeded once a cut-off sender's sessions were forgotten](drain-outlasts-a-cut-off-senders-sessions.md)
 - [Sixteen seeds in a million miss a deadline or a sound lane](sixteen-seeds-in-a-million.md)
 - [Late and lossy lanes hide clear ones that have come back](lossy-lanes-hide-clear-ones.md)
@@ -148,6 +149,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
+- [An outbox counted a reset as a rejection, for one receiver in 64](outbox-counts-a-reset-as-a-rejection.md)
+- [Blocks were confirmed into the last page of a truncated inbox file, past its end](blocks-confirmed-past-a-truncated-end.md)
 - [After the first loan of a tensor, a subclass's `numpy()` gave other values](wrapped-tensor-numpy-hides-a-subclasss-own.md)
 - [Weights whose small tensors had changed places had the same digest](weights-digest-collides-on-small-tensors.md)
 - [After the first loan of a tensor, compiled code that called `numpy()` raised `RecursionError`](torch-compile-of-numpy-recurses.md)
