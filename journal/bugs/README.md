@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 37 are open, 99 fixed in part and 844 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 37 are open, 100 fixed in part and 845 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -45,6 +45,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [Python: a program that died of an exception told senders that it had released its blocks](crashed-receiver-releases-its-blocks.md)
 - [A sender told a drain that it had no work, while a new endpoint of its own was still dialling](drain-misses-an-endpoint-that-is-still-dialling.md)
 - [A drain succeeded once a cut-off sender's sessions were forgotten](drain-outlasts-a-cut-off-senders-sessions.md)
 - [Sixteen seeds in a million miss a deadline or a sound lane](sixteen-seeds-in-a-million.md)
@@ -149,6 +150,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
+- [After 65,536 lost blocks, a sound sender was told `peer_restarted` for released ones](abandons-fill-the-release-book.md)
+- [A burst of abandoned blocks leaked an agent's slots](abandons-are-dropped.md)
 - [An outbox counted a reset as a rejection, for one receiver in 64](outbox-counts-a-reset-as-a-rejection.md)
 - [Blocks were confirmed into the last page of a truncated inbox file, past its end](blocks-confirmed-past-a-truncated-end.md)
 - [After the first loan of a tensor, a subclass's `numpy()` gave other values](wrapped-tensor-numpy-hides-a-subclasss-own.md)
@@ -164,7 +167,6 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [A drain took a moment's refusal, and the silence after it, for a death](drain-takes-a-brief-refusal-for-a-death.md)
 - [A node whose fabric was down could never be drained, once a sender had ended](drain-on-the-fallback-never-ends.md)
 - [A drain succeeded while blocks waited in an inbox that had been closed](drain-ignores-a-closed-inbox.md)
-- [Python: a program that died of an exception told senders that it had released its blocks](crashed-receiver-releases-its-blocks.md)
 - [After an `abandon()`, another transfer reported a dead peer 0.5 s late](abandon-puts-off-anothers-deadline.md)
 - [WRITEs into the same bytes land out of order if they go to two agents of one process](two-agents-one-pool-lose-order.md)
 - [A drain took a node on its own host for a living sender's successor](drain-takes-a-neighbour-for-a-successor.md)
