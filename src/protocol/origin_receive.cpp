@@ -376,7 +376,7 @@ void Origin::settle(Instant now) {
     detector_.handle_settled(*channel, *newest, now);
     dialer_.handle_delivered(*channel, *newest);
   }
-  if (progress) watched_.note_carried(settled_bytes);
+  if (progress) watched_.note_carried(settled_bytes, now);
   settled_bytes_ += static_cast<std::uint32_t>(settled_bytes);
   if (progress && now > progress_at_) {
     // Acknowledgements come in bursts, so the pace is taken over several windows.

@@ -97,6 +97,63 @@ TEST(AFirstContactOnADeadLane, AndOnTheFallbackIfTheWholeFabricIsDead) {
   EXPECT_EQ(rig.dials(kFallback), 1U);
 }
 
+/// The fabric is dead, and a dozen siblings' trains overflow the fallback's queue.
+class AFirstContactBesideTrains : public testing::Test, public FirstContact {
+ protected:
+  static constexpr Duration kQueue = 20ms;
+
+  AFirstContactBesideTrains() {
+    own_budget.note_trip({}, {Of::fallback_connect, kFallback, 100us}, now);
+    answer_datagrams(Watch::Lanes().set(kFallback), kQueue);
+    for (Watch::Member& sibling : siblings) {
+      sibling.turn_to(watch, 0, {});
+      sibling.stand({.since = now, .asking_since = now, .lanes = 0b1111}, now);
+    }
+    advance(300ms);
+    for (int step = 0; step < 1000; ++step) carry();
+  }
+  void overflow() {
+    own_budget.note_trip({}, {Of::fallback_connect, kFallback, kQueue}, now);
+    own_budget.note_loss({}, now, now);
+  }
+  /// For a millisecond, at 100 Mbit/s.
+  void carry() {
+    overflow();
+    siblings.front().note_carried(12'500, now);
+    siblings.front().note_proof(LaneId{kFallback}, kIncarnation, now);
+    advance(1ms);
+  }
+  Duration time_to_dial_the_fallback(bool trains_move) {
+    const Instant began = now;
+    begin();
+    while (dials(kFallback) == 0 && now - began < 10s) trains_move ? carry() : advance(1ms);
+    return now - began;
+  }
+
+  using Of = QuestionBudget::Trip::Of;
+  std::array<Watch::Member, 12> siblings;
+};
+
+TEST_F(AFirstContactBesideTrains, IsNotKeptFromAskingByTheirSigns) {
+  EXPECT_LT(time_to_dial_the_fallback(/*trains_move=*/true), 250ms);
+}
+
+TEST_F(AFirstContactBesideTrains, DoesNotRestForAllThatWaitWithIt) {
+  EXPECT_LT(time_to_dial_the_fallback(/*trains_move=*/false), 250ms);
+}
+
+TEST_F(AFirstContactBesideTrains, NorAfterSecondsInWhichNothingWasCarried) {
+  for (int step = 0; step < 40; ++step, advance(100ms)) overflow();
+  EXPECT_LT(time_to_dial_the_fallback(/*trains_move=*/false), 500ms);
+}
+
+TEST_F(AFirstContactBesideTrains, AsksAgainIfTheQueueLosesItsQuestion) {
+  echo = [this, losses = 1](unsigned lane) mutable {
+    return lane == kFallback && losses-- <= 0 ? std::optional(kQueue) : std::nullopt;
+  };
+  EXPECT_LT(time_to_dial_the_fallback(/*trains_move=*/true), 500ms);
+}
+
 TEST(AFirstContactOnADeadLane, IsNotHeldBackByAnothersQueue) {
   for (const unsigned slow : {0, 2}) {
     FirstContact rig;

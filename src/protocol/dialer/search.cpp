@@ -377,7 +377,12 @@ Instant Dialer::ask_about(const Step& step, const View& view, const Times& times
 
   Lanes lanes;
   Instant next = kNever;
-  if (paths_.any_up() && times.probe_timeout < kFabricGrace) {
+  const Instant asked_at = last_question_at(all_lanes(), view);
+  if (unasked.none() && view.signed_at > asked_at && view.restraint == 0ns) {
+    // All were lost, and the watch asks no more, since it has had a sign by some sibling.
+    next = asked_at + std::max(kBetweenQuestions, with_margin(trip));
+    if (times.now >= next) lanes = all_lanes();
+  } else if (paths_.any_up() && times.probe_timeout < kFabricGrace) {
     lanes = unasked;
   } else if (unasked != all_lanes()) {
     // Until something has come back nothing tells how long a queue may be, and a full one loses

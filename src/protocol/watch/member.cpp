@@ -13,6 +13,7 @@ constexpr Duration kGrain = 5ms;
 constexpr Duration kLeastBetweenQuestions = 1ms;
 constexpr Duration kMostBetweenQuestions = 250ms;
 constexpr std::size_t kPacketBytes = 1500;
+constexpr std::uint32_t kPacketsInABatch = 512;
 
 }  // namespace
 
@@ -81,17 +82,16 @@ Watch::Member::View Watch::Member::look(Instant now) {
   Watch& watch = *watch_;
   const std::lock_guard lock(watch.mutex_);
   const Pace pace = watch.find_pace(now);
-  View view{
-      .since = std::min(watch.start_of(*this), now),
-      .signed_at = watch.base_of(*this),
-      .round_trip = watch.round_trip_,
-      .lag = watch.lag_,
-      .troubled_at = watch.troubled_at_,
-      .is_sparing = watch.way_ != Way::clear,
-      .is_asked = pace.is_asked,
-      .loses = pace.loses,
-      .has_failed = watch.has_failed_,
-      .restraint = watch.way_ == Way::full ? pace.gap * std::max<int>(watch.at_work_, 1) : 0ns};
+  View view{.since = std::min(watch.start_of(*this), now),
+            .signed_at = watch.base_of(*this),
+            .round_trip = watch.round_trip_,
+            .lag = watch.lag_,
+            .troubled_at = watch.troubled_at_,
+            .is_sparing = watch.way_ != Way::clear,
+            .is_asked = pace.is_asked,
+            .loses = pace.loses,
+            .has_failed = watch.has_failed_,
+            .restraint = pace.is_narrow ? pace.gap * std::max<int>(watch.at_work_, 1) : 0ns};
   const bool is_ahead = now < view.since + last_call_after_ + kLastAnswer;
   view.due = view.since + (is_ahead ? last_call_after_ : kPeerDeadline);
   for (unsigned at = 0; at < watch.lanes_.size(); ++at) {
@@ -116,10 +116,9 @@ void Watch::Member::ask(Lanes lanes, Instant now) {
   if (lanes.none()) return;
   // Behind a queue, everything is late. But a sibling's signs say nothing of this one's lane.
   const Pace pace = watch.find_pace(now);
-  const Instant since =
-      watch.way_ != Way::full && watch.has_carried_.load(std::memory_order_relaxed)
-          ? standing_.since
-          : std::min(watch.start_of(*this), now);
+  const Instant since = !pace.is_narrow && watch.has_carried_.load(std::memory_order_relaxed)
+                            ? standing_.since
+                            : std::min(watch.start_of(*this), now);
   if (watch.awaits_budget_ || (watch.way_ != Way::clear && now < since + pace.wait)) return;
   const Duration spacing = std::max(kLeastBetweenQuestions, watch.round_trip_);
   for (unsigned at = 0; at < watch.lanes_.size(); ++at) {
@@ -179,9 +178,17 @@ void Watch::Member::note_connected(LaneId lane, bool is_fallback, Duration round
   watch.budget_.note_carried(1);
 }
 
-void Watch::Member::note_carried(std::size_t bytes) {
-  if (!watch_->has_carried_.load(std::memory_order_relaxed)) watch_->has_carried_ = true;
-  watch_->budget_.note_carried(static_cast<std::uint32_t>(1 + bytes / kPacketBytes));
+void Watch::Member::note_carried(std::size_t bytes, Instant now) {
+  Watch& watch = *watch_;
+  if (!watch.has_carried_.load(std::memory_order_relaxed)) watch.has_carried_ = true;
+  if (!watch.budget_.has_watches()) return;
+  const auto packets = static_cast<std::uint32_t>(1 + bytes / kPacketBytes);
+  watch.budget_.note_carried(packets);
+  // The count may wrap, since that is at a whole number of batches.
+  const std::uint32_t before =
+      watch.load_.fetch_add(static_cast<std::uint16_t>(packets), std::memory_order_relaxed);
+  if (const std::uint32_t batches = (before % kPacketsInABatch + packets) / kPacketsInABatch)
+    watch.budget_.note_load(watch.machine_, batches * kPacketsInABatch, now);
 }
 
 void Watch::Member::note_delivery(Instant at) {

@@ -35,6 +35,8 @@ constexpr int kMostLosses = 15;
 constexpr float kLossesKept = 15.0F / 16;
 /// A queue is taken to stand for so long after it was last timed.
 constexpr Duration kQueueLasts = 10s;
+/// A dial costs eight. So a round of them adds a fortieth to what the way has lately carried.
+constexpr float kPacketsForADial = 320;
 
 }  // namespace
 
@@ -115,6 +117,20 @@ void QuestionBudget::note_trip(PeerKey machine, const Trip& trip, Instant now) {
   record.timed_at = now;
 }
 
+// It is remembered for as long as a queue is, so an outage does not make a wide way seem narrow.
+float QuestionBudget::load_of(const Machine& machine, Instant now) {
+  const Seconds age = now - std::min(now, machine.loaded_at);
+  return machine.load * static_cast<float>(std::exp(-age / kQueueLasts));
+}
+
+void QuestionBudget::note_load(PeerKey machine, std::uint32_t packets, Instant now) {
+  const std::lock_guard lock(mutex_);
+  Machine* const record = find(machine);
+  if (record == nullptr) return;
+  record->load = load_of(*record, now) + static_cast<float>(packets);
+  record->loaded_at = std::max(record->loaded_at, now);
+}
+
 // All that an outage has lost was sent before any of it was missed.
 void QuestionBudget::note_loss(PeerKey machine, Instant sent_at, Instant now) {
   const std::lock_guard lock(mutex_);
@@ -135,7 +151,7 @@ void QuestionBudget::note_losses(PeerKey machine, int losses, Instant now) {
 }
 
 void QuestionBudget::note_sign(PeerKey machine, Instant asked_at) {
-  if (watches_.load(std::memory_order_relaxed) == 0) return;
+  if (!has_watches()) return;
   const std::lock_guard lock(mutex_);
   Machine* const record = find(machine);
   if (record == nullptr) return;
@@ -178,6 +194,8 @@ QuestionBudget::Way QuestionBudget::way_to(PeerKey machine, Instant now) {
   // The first that have to be sure of a silence have yet to see how long a run of losses can be.
   const int least_losses = !way.overflows ? 0 : record->keeps_losing ? kLossesOfAFullQueue : 1;
   way.losses = std::max(static_cast<int>(record->losses), least_losses);
+  const auto watches = static_cast<float>(std::max(watches_.load(std::memory_order_relaxed), 1));
+  way.room_for_dials = static_cast<int>(load_of(*record, now) / kPacketsForADial / watches);
   return way;
 }
 

@@ -41,6 +41,8 @@ class QuestionBudget {
     Instant silent_since = kNever;
     int unanswered = 0;  ///< Questions, since then.
     Instant heard_at{};  ///< From any of its processes.
+    /// It has lately carried so much that this many endpoints of each watch could dial unnoticed.
+    int room_for_dials = 0;
   };
   struct Trip {
     /// No pause of a process can be in a connect.
@@ -52,11 +54,13 @@ class QuestionBudget {
 
   /// A watch has had its first member, or has lost its last.
   void count_watch(int change) { watches_.fetch_add(change, std::memory_order_relaxed); }
+  [[nodiscard]] bool has_watches() const { return watches_.load(std::memory_order_relaxed) > 0; }
   /// So many packets of work have been answered.
   void note_carried(std::uint32_t packets) {
-    if (watches_.load(std::memory_order_relaxed) > 0)
-      unbooked_.fetch_add(packets, std::memory_order_relaxed);
+    if (has_watches()) unbooked_.fetch_add(packets, std::memory_order_relaxed);
   }
+  /// So many of those were that machine's. It takes a lock, so they are told in batches.
+  void note_load(PeerKey machine, std::uint32_t packets, Instant now);
   /// A datagram has come back, or TCP has connected.
   void note_trip(PeerKey machine, const Trip& trip, Instant now);
   /// Something was lost on a lane that has answered since.
@@ -88,6 +92,8 @@ class QuestionBudget {
     Duration round_trip{};
     Duration queue{};
     float losses = 0;
+    float load = 0;       // Packets of work, lately,
+    Instant loaded_at{};  // as of then.
     int unanswered = 0;
     Instant loss_seen_at{};  // The first of those that are remembered.
     std::uint8_t trips_to_forget_loss = 0;
@@ -108,6 +114,7 @@ class QuestionBudget {
   /// The shortest that the trip could have been, unless there is no telling.
   [[nodiscard]] static std::optional<Duration> distance(Machine& machine, const Trip& trip,
                                                         Instant now);
+  [[nodiscard]] static float load_of(const Machine& machine, Instant now);
   void book(Instant now);
 
   std::atomic<int> watches_{0};

@@ -133,6 +133,9 @@ Watch::Pace Watch::find_pace(Instant now) {
   } else {
     way_ = Way::clear;
   }
+  // Trains fill any queue, but it is not dials that keep such a one full.
+  pace.is_narrow =
+      way_ == Way::full && (is_deep || known.room_for_dials < std::max<int>(at_work_, 1));
   pace.is_rationed = way_ >= Way::queued && pace.cut_at > now - kSignOfACut;
   is_unheard_ = pace.is_rationed && !answers_ && !known.answers;
   pace.is_asked = (answers_ || known.answers) && (pace.is_rationed || way_ == Way::full);
@@ -146,7 +149,7 @@ Watch::Pace Watch::find_pace(Instant now) {
   // But a dial that has got nowhere may be of a dead lane, and its two seconds are running.
   // So that is asked about early, unless more of the node's peers are waiting than it can ask.
   const bool is_left_to_tcp =
-      way_ == Way::full && (pace.loses || !is_dialling_ || pace.gap > kLoneGap);
+      pace.is_narrow && (pace.loses || !is_dialling_ || pace.gap > kLoneGap);
   const Duration longest = is_left_to_tcp          ? kWaitForTcp
                            : way_ == Way::doubtful ? std::min<Duration>(kStableAfter, pace.gap / 2)
                                                    : kShortestWait;

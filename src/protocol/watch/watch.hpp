@@ -113,6 +113,8 @@ class Watch {
     bool is_cut = false;      ///< No run of losses explains its machine's silence.
     /// The machine answers through a queue. If nothing comes through, questions cost it nothing.
     bool is_rationed = false;
+    /// The way is full, and what its members might dial would be much of what it carries.
+    bool is_narrow = false;
   };
 
   // silence.cpp: when a member's two seconds began, and the verdict.
@@ -170,8 +172,9 @@ class Watch {
   Instant troubled_at_{};
   Instant vain_at_{};
   std::chrono::duration<std::uint16_t, std::milli> expected_queue_{};  // By any member.
-  std::uint8_t at_work_ = 0;     // Members, up to as many as it can count.
-  std::uint8_t vain_dials_ = 0;  // In a row, on a way that has shown no trouble.
+  std::atomic<std::uint16_t> load_{0};  // Packets of work, of which the budget is told in batches.
+  std::uint8_t at_work_ = 0;            // Members, up to as many as it can count.
+  std::uint8_t vain_dials_ = 0;         // In a row, on a way that has shown no trouble.
   std::atomic<bool> has_carried_{false};
   bool has_searchers_ = false;
   std::uint8_t unanswered_ = 0;  // Questions, or calls, since the last sign.
@@ -179,10 +182,10 @@ class Watch {
   bool has_failed_ = false;  // A member has had the verdict since the last sign.
   bool has_held_work_ : 1 = false;
   bool is_dialling_ : 1 = false;  // Nothing has come back since the last dial.
-  bool is_scarce_ = false;        // Not even work that is at work can be asked about in time.
+  bool is_scarce_ : 1 = false;    // Not even work that is at work can be asked about in time.
+  bool is_unheard_ : 1 = false;   // Its machine answers through a queue, but never a datagram.
   bool was_cut_ = false;  // Its machine has been silent, since it last answered through a queue.
   bool follows_a_cut_ = false;  // It has again, and this peer has yet to.
-  bool is_unheard_ = false;     // Its machine answers through a queue, but never a datagram.
   bool awaits_budget_ = false;
   bool answers_ = false;  // A datagram has come back, ever.
 };
@@ -224,7 +227,7 @@ class Watch::Member {
     bool is_asked = false;
     bool loses = false;       ///< Its queue has been seen to lose packets, or is too deep to tell.
     bool has_failed = false;  ///< Some member has had the verdict, and no sign has come since.
-    /// The way is full, so for this long TCP is left to repeat what that loses. Otherwise zero.
+    /// The way is full and narrow, so for this long TCP is left to repeat what that loses. Or zero.
     Duration restraint{};
   };
 
@@ -272,8 +275,8 @@ class Watch::Member {
   /// That process has answered by TCP what was asked then. It seldom takes a lock. One that is
   /// unknown has only welcomed a reset.
   void note_proof(LaneId lane, Incarnation process, Instant asked_at);
-  /// So many bytes of its work have been settled. It takes no lock.
-  void note_carried(std::size_t bytes);
+  /// So many bytes of its work have been settled. It seldom takes a lock.
+  void note_carried(std::size_t bytes, Instant now);
   /// TCP has delivered some of its bytes then, through a queue that no answer could pass in time.
   void note_delivery(Instant at);
 

@@ -61,8 +61,8 @@ class Watched {
   void note_proof(LaneId lane, Incarnation process, Instant asked_at) {
     if (member_) member_->note_proof(lane, process, asked_at);
   }
-  void note_carried(std::size_t bytes) {
-    if (member_) member_->note_carried(bytes);
+  void note_carried(std::size_t bytes, Instant now) {
+    if (member_) member_->note_carried(bytes, now);
   }
 
  private:
