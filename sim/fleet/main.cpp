@@ -22,8 +22,8 @@ struct Figures {
   double caught_up = 0;  // After the heal, when the last contact began that took over a second.
   double slowest = 0;    // That succeeded.
   double verdict =
-      0;            // The longest from the later of a fault and a contact's start, to its failure.
-  long failed = 0;  // Though its peer could not be reached for less than two seconds of it.
+      0;  // The longest from the later of a fault and a contact's start, to its failure.
+  double failed = 0;  // Though its peer could not be reached for less than two seconds of it.
   long unended = 0;
   long wrong = 0;
 };
@@ -75,14 +75,35 @@ void print_side(const Outcome& outcome, bool is_the_peers) {
              100 * failed / contacts);
 }
 
+Figures run_and_print(const Scene& scene) {
+  const Outcome outcome = run(scene);
+  const Figures got = figures_of(scene, outcome);
+  const auto each = [&](std::uint64_t count) {
+    return static_cast<double>(count) / static_cast<double>(outcome.contacts.size());
+  };
+  fmt::print(
+      "{} contacts, each {:.2f} dials, {:.1f} questions, {:.1f} packets; goodput {:.2f}; caught up "
+      "in {:.1f} s; slowest {:.4f} s; verdict {:.2f} s; {} failed, {} unended, {} wrong\n",
+      outcome.contacts.size(), got.dials, each(outcome.questions), each(outcome.packets),
+      got.goodput, got.caught_up, got.slowest, got.verdict, got.failed, got.unended, got.wrong);
+  if (scene.machines > 0) {
+    print_side(outcome, /*is_the_peers=*/false);
+    print_side(outcome, /*is_the_peers=*/true);
+  }
+  return got;
+}
+
 }  // namespace
 
 int main(int argc, char** argv) try {
   Scene scene;
+  unsigned seeds = 1;
   Figures most{.dials = 1e9, .caught_up = 1e9, .slowest = 1e9, .verdict = 2.25};
   CLI::App app("Runs many nodes' first contacts with one machine, behind one link.", "stile-fleet");
   app.option_defaults()->always_capture_default()->take_last();
   app.add_option("--seed", scene.seed);
+  app.add_option("--seeds", seeds, "Runs so many from there, and judges their mean")
+      ->check(CLI::PositiveNumber);
   app.add_option("--nodes", scene.nodes, "That make contacts. Zero is one for each");
   app.add_option("--peers", scene.peers, "On that machine")->check(CLI::PositiveNumber);
   app.add_option("--machines", scene.machines, "Half of the load goes from the peers to so many");
@@ -108,19 +129,18 @@ int main(int argc, char** argv) try {
   app.add_option("--least-goodput", most.goodput, "Or below that share of the link");
   CLI11_PARSE(app, argc, argv);
 
-  const Outcome outcome = run(scene);
-  const Figures got = figures_of(scene, outcome);
-  const auto each = [&](std::uint64_t count) {
-    return static_cast<double>(count) / static_cast<double>(outcome.contacts.size());
-  };
-  fmt::print(
-      "{} contacts, each {:.2f} dials, {:.1f} questions, {:.1f} packets; goodput {:.2f}; caught up "
-      "in {:.1f} s; slowest {:.4f} s; verdict {:.2f} s; {} failed, {} unended, {} wrong\n",
-      outcome.contacts.size(), got.dials, each(outcome.questions), each(outcome.packets),
-      got.goodput, got.caught_up, got.slowest, got.verdict, got.failed, got.unended, got.wrong);
-  if (scene.machines > 0) {
-    print_side(outcome, /*is_the_peers=*/false);
-    print_side(outcome, /*is_the_peers=*/true);
+  // Near a jam one run says little. But no run may have a verdict that is late, or anything wrong.
+  Figures got;
+  for (unsigned count = 0; count < seeds; ++count, ++scene.seed) {
+    const Figures each = run_and_print(scene);
+    got.dials += each.dials / seeds;
+    got.goodput += each.goodput / seeds;
+    got.caught_up += each.caught_up / seeds;
+    got.failed += each.failed / seeds;
+    got.slowest = std::max(got.slowest, each.slowest);
+    got.verdict = std::max(got.verdict, each.verdict);
+    got.unended += each.unended;
+    got.wrong += each.wrong;
   }
   const bool holds = got.dials <= most.dials && got.goodput >= most.goodput &&
                      got.caught_up <= most.caught_up && got.slowest <= most.slowest &&

@@ -154,6 +154,95 @@ TEST_F(AFirstContactBesideTrains, AsksAgainIfTheQueueLosesItsQuestion) {
   EXPECT_LT(time_to_dial_the_fallback(/*trains_move=*/true), 500ms);
 }
 
+TEST(AFirstContactOnADeadLane, PassesOverALaneWithAQueueWhicheverAnswersLast) {
+  FirstContact rig;
+  ASSERT_EQ(raw(rig.origin.preferred_lane()), 1);
+  rig.begin();
+  rig.advance(kStep);
+  // Both answers are in before it next looks.
+  Watch::Member sibling;
+  sibling.turn_to(rig.watch, 0, {});
+  sibling.stand({.since = rig.now, .lanes = 0b1111}, rig.now);
+  const Instant asked_at = rig.now;
+  sibling.ask(kAllLanes, asked_at);
+  rig.keep_watch();
+  rig.advance(30ms);
+  sibling.ask(Watch::Lanes().set(kFallback), rig.now);
+  rig.keep_watch();
+  rig.watch.handle_answer({2, kIncarnation, asked_at}, rig.now);
+  rig.watch.handle_answer({kFallback, kIncarnation, rig.now}, rig.now);
+  rig.advance(100ms);
+  ASSERT_GE(rig.ends.size(), 2U);
+  EXPECT_EQ(rig.ends.at(1).lane, kFallback);
+}
+
+/// Its node makes many trips through a queue, which loses nothing.
+class AContactBehindAStandingQueue : public testing::Test, public FirstContact {
+ protected:
+  static constexpr Duration kQueue = 130ms;
+
+  AContactBehindAStandingQueue() {
+    using Of = QuestionBudget::Trip::Of;
+    for (unsigned lane = 0; lane < 4; ++lane) {
+      own_budget.note_trip({}, {Of::fabric_connect, lane, 100us}, now);
+      for (int trip = 0; trip < 16; ++trip)
+        own_budget.note_trip({}, {Of::fabric_connect, lane, kQueue}, now);
+    }
+  }
+  /// Its TCP connects, and no more is heard by it.
+  void connect_the_last() {
+    advance(kQueue);
+    origin.handle_connected(*ends.back().channel, now, kQueue);
+  }
+  Duration time_to_dial() {
+    const Instant began = now;
+    for (const std::size_t before = ends.size(); ends.size() == before && now - began < 10s;)
+      advance(1ms);
+    return now - began;
+  }
+};
+
+TEST_F(AContactBehindAStandingQueue, LeavesASecondLaneThatFailsAsSoonAsTheFirst) {
+  answer_datagrams(all_but_the_first(), kQueue);
+  begin();
+  time_to_dial();
+  answer_datagrams(all_but_the_first().reset(ends.back().lane), kQueue);
+  connect_the_last();
+  EXPECT_LT(time_to_dial(), 1s);
+}
+
+TEST_F(AContactBehindAStandingQueue, WaitsForOnlyTheFirstQuestionOnItsOwnLane) {
+  constexpr unsigned kSound = 2;
+  int own_questions = 0;
+  Instant answered_at = kNever;
+  // It answers what is asked between the first two of those.
+  echo = [&](unsigned lane) -> std::optional<Duration> {
+    if (lane == ends.front().lane) ++own_questions;
+    if (lane != kSound || own_questions == 0) return std::nullopt;
+    answered_at = std::min(answered_at, now + kQueue);
+    return kQueue;
+  };
+  begin();
+  connect_the_last();
+  while (dials(kSound) == 0 && !origin.failure()) advance(1ms);
+  EXPECT_GE(own_questions, 2);
+  EXPECT_LT(now - answered_at, kQueue / 2);
+}
+
+TEST_F(AContactBehindAStandingQueue, FindsALaneThatHasComeBackThoughOthersAnswer) {
+  const Instant began = now;
+  bool has_asked = false;
+  echo = [&](unsigned lane) -> std::optional<Duration> {
+    has_asked |= lane == 0 && now - began > 1s;
+    return lane == 0 ? std::nullopt : std::optional(kQueue);
+  };
+  Watch::Member waiting;
+  waiting.turn_to(watch, 0, {});
+  waiting.stand({.since = now, .asking_since = now, .lanes = 0b1111}, now);
+  advance(4s);
+  EXPECT_TRUE(has_asked);
+}
+
 TEST(AFirstContactOnADeadLane, IsNotHeldBackByAnothersQueue) {
   for (const unsigned slow : {0, 2}) {
     FirstContact rig;

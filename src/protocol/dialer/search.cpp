@@ -77,10 +77,9 @@ Instant last_question_at(Lanes lanes, const Watch::Member::View& view) {
   return at;
 }
 
-Lanes prompt_among(Lanes answered, const Watch::Member::View& view) {
+Lanes answered_within(Duration time, Lanes answered, const Watch::Member::View& view) {
   for (std::size_t lane = 0; lane < kMaxLanes; ++lane) {
-    if (view.lanes[lane].answered_at - view.lanes[lane].proved_at >= kUsualLag)
-      answered[lane] = false;
+    if (view.lanes[lane].answered_at - view.lanes[lane].proved_at >= time) answered[lane] = false;
   }
   return answered;
 }
@@ -114,7 +113,14 @@ Asked ask_since(Instant at, Lanes lanes, Watched& watched, const Watch::Member::
   watched.ask(lanes & ~asked_since(at, view), now);
   const Watch::Member::View after = watched.look(now);
   lanes &= asked_since(at, after);
-  return {lanes, last_question_at(lanes, after)};
+  // That the watch has asked one again is no reason to wait for longer.
+  Instant last_at{};
+  for (std::size_t lane = 0; lane < kMaxLanes; ++lane) {
+    const auto& seen = after.lanes[lane];
+    const Instant first_at = seen.owed_since > at ? seen.owed_since : kNever;
+    if (lanes[lane]) last_at = std::max(last_at, std::min(first_at, seen.asked_at));
+  }
+  return {lanes, last_at};
 }
 
 /// Those who wait leave a full link to those whose handshakes have begun. They come back out of
@@ -417,11 +423,14 @@ bool Dialer::is_only_long(const Step& step, const View& view) const {
 }
 
 Instant Dialer::dial_earned(const Step& step, Lanes answered, const View& view, Instant now) {
-  const Lanes prompt = prompt_among(answered, view);
+  const Lanes prompt = answered_within(kUsualLag, answered, view);
   const View way = prompt.any() ? without_queue(view) : view;
   const bool has_connected = step.channel != nullptr && step.channel->has_connected();
   const bool is_clear = way.round_trip < kFabricGrace + own_lag_;
-  Path& lane = *next_lane(way.round_trip < view.round_trip ? prompt : answered, step.in_use);
+  // Whichever answer has come last, a lane with a queue is passed over for one that has none.
+  const Duration slow = way.round_trip < view.round_trip ? kUsualLag : kFabricGrace;
+  Path& lane =
+      *next_lane(prompt.any() ? answered_within(slow, answered, view) : answered, step.in_use);
   if (search_->overtaken_step_at != step.at) {
     search_->overtaken_step_at = step.at;
     search_->overtaken_at = std::max(first_answer_at(answered, way), step.at);
@@ -458,7 +467,10 @@ Instant Dialer::dial_earned(const Step& step, Lanes answered, const View& view, 
   // With the whole fabric mute, a fallback replaces nothing, and is wanted whatever the cause.
   const bool is_spare = is_clear && lane.fallback && lane.current == nullptr && paths_.any_up() &&
                         std::max(way.lag, target_lag_.delay()) < kFabricGrace && !target_crowded_;
-  if (const int doublings = search_->earned - (has_failed || is_spare ? 1 : 0); doublings >= 0)
+  // Lanes may fail one after another, so each of the rest has one dial without delay.
+  const bool moves_on = has_connected && has_failed && is_untried(lane);
+  if (const int doublings = search_->earned - (has_failed || is_spare ? 1 : 0);
+      doublings >= 0 && !moves_on)
     due = std::max(due, step.sure_at + patience(doublings, step, way));
   // Another lane may only be shorter.
   if (step.channel != nullptr && !is_dark) {
@@ -516,11 +528,21 @@ Duration Dialer::patience(int doublings, const Step& step, const View& view) con
   const bool has_connected = step.channel != nullptr && step.channel->has_connected();
   // A lane that is as long as it has always been has no queue to fear.
   const int round_trips = is_only_long(step, view) ? 1 : kRoundTripsOfPatience;
-  Duration first = std::max(round_trips * view.round_trip, kSlowestTick);
+  Duration trip = view.round_trip;
+  bool is_hurried = false;
+  if (has_connected && view.restraint == 0ns) {
+    // The last answer may have come by a longer lane, or have had a pause in it.
+    const auto& own = view.lanes.at(raw(step.channel->lane));
+    if (own.proved_at > step.at) trip = std::min(trip, own.answered_at - own.proved_at);
+    // Another process answers, so the two seconds are running, and only a handshake tells which.
+    is_hurried = std::ranges::any_of(
+        view.lanes, [&](const auto& lane) { return lane.proved_at > view.signed_at; });
+  }
+  Duration first = std::max(round_trips * trip, kSlowestTick);
   // Behind a queue a packet has most likely been dropped, and TCP is about to repeat it.
-  if (has_connected && view.is_sparing) first += 2 * kLongestDoubt;
-  const Duration longest =
-      std::max(first, view.troubled_at > step.at ? kLongestDial : kBetweenBlindDials);
+  if (has_connected && view.is_sparing && !is_hurried) first += 2 * kLongestDoubt;
+  const Duration longest = std::max(
+      first, view.troubled_at > step.at && !is_hurried ? kLongestDial : kBetweenBlindDials);
   const Duration wait = std::min({first * (1 << std::min(doublings, 8)), longest, kPeerDeadline});
   // TCP itself waits no longer to repeat a SYN.
   if (!has_connected) return std::min(wait, std::max(kStableAfter, 2 * view.round_trip));

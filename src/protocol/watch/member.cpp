@@ -102,6 +102,7 @@ Watch::Member::View Watch::Member::look(Instant now) {
         (!watch.answers_ || (watch.way_ == Way::clear && lane.owed_since < lane.by_tcp.asked_at));
     view.lanes.at(trade(at)) = {
         .asked_at = watch.wanted_[at] ? now : lane.asked_at,
+        .owed_since = lane.owed_since,
         .proved_at = is_by_tcp ? lane.by_tcp.asked_at : lane.by_datagram.asked_at,
         .answered_at = is_by_tcp ? lane.by_tcp.asked_at + watch.round_trip_ : lane.answered_at,
         .tried_at = lane.tried_at};

@@ -210,9 +210,10 @@ class Watch::Member {
   };
   struct View {
     struct Lane {
-      Instant asked_at{};     ///< The last question.
-      Instant proved_at{};    ///< The last sign, of any process,
-      Instant answered_at{};  ///< and when it came.
+      Instant asked_at{};           ///< The last question.
+      Instant owed_since = kNever;  ///< The first that has yet to be answered.
+      Instant proved_at{};          ///< The last sign, of any process,
+      Instant answered_at{};        ///< and when it came.
       Instant tried_at{};
     };
     std::array<Lane, kMaxLanes> lanes{};

@@ -8,7 +8,10 @@ import asyncio
 import contextlib
 import itertools
 import json
+import os
 import select
+import socket
+import struct
 import sys
 import time
 
@@ -17,6 +20,9 @@ import stile
 KEY = stile.ClusterKey(bytes(range(32)))
 BETWEEN_CONTACTS_S, BETWEEN_MESSAGES_S = 0.04, 0.2
 TICK_S, GAP_NS = 0.005, 20_000_000
+BETWEEN_LOOKS_S = 0.25
+# tcpi_last_data_recv and tcpi_bytes_received, of struct tcp_info.
+TCP_INFO = struct.Struct("52xI72xQ")
 
 Peer = tuple[stile.Address, stile.RegionHandle]
 
@@ -31,6 +37,31 @@ async def watch() -> None:
         await asyncio.sleep(TICK_S)
         if time.monotonic_ns() - since_ns > GAP_NS:
             record("gap", since_ns=since_ns)
+
+
+def last_bytes(descriptor: int) -> tuple[int, int] | None:
+    """The peer's port, and when the kernel last had bytes from it."""
+    with contextlib.suppress(OSError):
+        # A duplicate would keep it open behind the node's back.
+        borrowed = socket.socket(fileno=descriptor)
+        try:
+            now_ns = time.monotonic_ns()
+            info = borrowed.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
+            ago_ms, count = TCP_INFO.unpack(info)
+            if count > 0:
+                return borrowed.getpeername()[1], now_ns - ago_ms * 1_000_000
+        finally:
+            borrowed.detach()
+    return None
+
+
+async def note_answers() -> None:
+    """What a stopped process wrote is retransmitted by its kernel, maybe long afterwards."""
+    while True:
+        await asyncio.sleep(BETWEEN_LOOKS_S)
+        found = filter(None, (last_bytes(int(name)) for name in os.listdir("/proc/self/fd")))
+        for port, came_ns in dict(sorted(found)).items():
+            record("answer", port=port, came_ns=came_ns)
 
 
 async def add(endpoint: stile.Endpoint, rank: int, peer: Peer, is_first: bool) -> bool:
@@ -62,14 +93,15 @@ async def keep_in_touch(node: stile.Node, rank: int, peer: Peer) -> None:
 
 
 async def make_contacts(node: stile.Node, peers: list[Peer]) -> None:
-    watchdog = asyncio.create_task(watch())
+    watchers = [asyncio.create_task(watch()), asyncio.create_task(note_answers())]
     async with asyncio.TaskGroup() as contacts:
         for count in itertools.takewhile(lambda _: not is_over(), itertools.count()):
             rank = count % len(peers)
             work = keep_in_touch if count < len(peers) else contact
             contacts.create_task(work(node, rank, peers[rank]))
             await asyncio.sleep(BETWEEN_CONTACTS_S)
-    watchdog.cancel()
+    for watcher in watchers:
+        watcher.cancel()
 
 
 def main() -> None:

@@ -10,6 +10,7 @@ from checker.health import CONGESTION_NS
 from checker.history import MS
 from checker.outcomes import CLOCK_ERROR_NS, DISCOVERY_NS, OVERDUE_NS, PEER_TIMEOUT_NS
 from checker.timeline import LANES, Spans
+from driver.network import PORT
 
 Event = dict[str, Any]
 Rule = Callable[[list[Event]], Iterator[str]]
@@ -68,10 +69,21 @@ def peer_failed_takes_two_seconds_without_a_lane(events: list[Event]) -> Iterato
             yield f"failed after {lost_ns // MS} ms with no lane: {contact}"
 
 
+def last_answer_ns(events: list[Event], contact: Event) -> int:
+    """As in checker/. Only an old endpoint can still be owed bytes from before its work began."""
+    if contact["is_first"]:
+        return 0
+    port = PORT + contact["rank"]
+    times = (each["came_ns"] for each in of(events, "answer") if each["port"] == port)
+    return max((at_ns for at_ns in times if at_ns < contact["at_ns"]), default=0)
+
+
 def two_seconds_without_a_lane_end_every_operation(events: list[Event]) -> Iterator[str]:
     for contact in of(events, "contact"):
         for start, end in without_a_lane(events, contact, "at_least").clip(*span(contact)):
             start += IN_FLIGHT_NS if start > contact["since_ns"] else 0
+            if (answered_ns := last_answer_ns(events, contact)) < end:
+                start = max(start, answered_ns)
             if (waited_ns := (~gaps(events)).within(start, end)) > OVERDUE_NS:
                 yield f"waited {waited_ns // MS} ms with no lane: {contact}"
 
@@ -113,7 +125,7 @@ def _forge(code: str, shift_ns: int = 0) -> Callable[[list[Event]], list[Event]]
 def _forge_a_late_failure(events: list[Event]) -> list[Event]:
     stop = next(fault for fault in of(events, "fault") if fault["name"] == "stop")
     since_ns = stop["at_least"][0]
-    times = {"since_ns": since_ns, "at_ns": since_ns + OVERDUE_NS + MS}
+    times = {"since_ns": since_ns, "at_ns": since_ns + OVERDUE_NS + MS, "is_first": False}
     return [stop, {"is_a": "contact", "rank": stop["ranks"][0], "code": "PeerFailed", **times}]
 
 
