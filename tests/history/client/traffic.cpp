@@ -3,6 +3,7 @@
 #include <arpa/inet.h>
 #include <linux/tcp.h>
 #include <sys/ioctl.h>
+#include <sys/select.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -24,7 +25,8 @@ namespace {
 using namespace std::chrono_literals;
 
 constexpr std::chrono::nanoseconds kTick = 25ms;
-/// Descriptors are given out lowest first, so none is far above the highest that was seen.
+/// Descriptors are given out lowest first, so none is far above the highest that was seen. But a
+/// node that has many sockets begins again above what select() can watch.
 constexpr std::size_t kSpareDescriptors = 64;
 
 // The sockets are Stile's, and may be closed at any moment. That is harmless, but through libc
@@ -63,7 +65,8 @@ struct Traffic {
 
 class Sockets {
  public:
-  explicit Sockets(const Options& options) : options_(options), known_(kSpareDescriptors) {}
+  explicit Sockets(const Options& options)
+      : options_(options), known_(FD_SETSIZE + kSpareDescriptors) {}
 
   Traffic look() {
     Traffic traffic;
