@@ -246,6 +246,12 @@ std::optional<std::chrono::milliseconds> Socket::unacknowledged_for() const {
   return std::chrono::milliseconds(info.tcpi_last_ack_recv);
 }
 
+// The SYN is one.
+std::optional<std::uint32_t> Socket::packets_delivered() const {
+  const std::uint32_t packets = info_of(fd()).tcpi_delivered;
+  return packets != 0 ? std::optional(packets) : std::nullopt;
+}
+
 std::size_t Socket::segment_bytes() const {
   return std::max<std::size_t>(info_of(fd()).tcpi_snd_mss, 536);
 }

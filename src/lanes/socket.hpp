@@ -86,6 +86,8 @@ class Socket {
   [[nodiscard]] std::chrono::microseconds round_trip_deviation() const;
   /// Since the peer's kernel last acknowledged anything. Nothing while it has no room for more.
   [[nodiscard]] std::optional<std::chrono::milliseconds> unacknowledged_for() const;
+  /// Acknowledged, in order or not. Nothing if the kernel does not count them.
+  [[nodiscard]] std::optional<std::uint32_t> packets_delivered() const;
   /// What a full packet carries.
   [[nodiscard]] std::size_t segment_bytes() const;
   /// None of what has been written waits in the socket, or in its machine's queue.

@@ -140,7 +140,7 @@ void Origin::fail(const Failure& failure, Errc rest) {
   deadline_ = kNever;
 }
 
-void Origin::handle_issued(Instant now) {
+void Origin::handle_issued(Instant now, Instant issued_at) {
   fence_timer_.start(now);
   fence_timer_.stop_below(queue_.floor(), now);
   const bool widens =
@@ -151,7 +151,7 @@ void Origin::handle_issued(Instant now) {
       doubt_session(now);
     dialer_.target_lag().handle_pause(now - clock_.since());
     progress_at_ = now;
-    std::exchange(was_set_aside_, false) ? clock_.resume(now) : clock_.restart(now);
+    std::exchange(was_set_aside_, false) ? clock_.resume(now) : begin_silence(issued_at, now);
     pace_ = Rate(0);
     detector_.handle_progress();
     probation().handle_work(now);
@@ -163,7 +163,7 @@ void Origin::handle_issued(Instant now) {
     tend_lanes(now);
   }
   if (is_set_aside() && deadline_ == kNever && !std::exchange(was_set_aside_, true))
-    clock_.restart(now);
+    begin_silence(issued_at, now);
   if (watched_.has_joined() || is_set_aside()) follow_watch(now);
   if (meters_) follow_credits(now);
   follow_backlog(now);

@@ -39,7 +39,7 @@ class Origin : public OriginState {
   /// which the peer denies its key or turns its dials away. Unless this is called, those of the
   /// process wanted().
   void set_awaited(Incarnation process, Watch::Lanes refused);
-  /// Before heed_watch(). It asks only once the verdict is due.
+  /// Before heed_watch(). It asks only as a silence begins, and as its verdict nears.
   void heed_deep_queues(TcpStateOf state_of, Instant now);
   using HasUnreadBytes = bool (*)(const OriginChannel&);
   /// When woken, and before each handle_timeout(). `has_unread_bytes` is as there.
@@ -110,7 +110,8 @@ class Origin : public OriginState {
   void set_usual_delay(Duration delay) {
     usual_delay_ = std::chrono::floor<decltype(usual_delay_)>(std::min(delay, kLapse));
   }
-  void handle_issued(Instant now);
+  /// `issued_at` is for work that has waited for a busy thread to take it in.
+  void handle_issued(Instant now, Instant issued_at = kNever);
 
   // origin_hold.cpp: admission. None of these takes memory.
   /// Nothing new leaves, beyond the end of a block that has begun to.
@@ -251,6 +252,7 @@ class Origin : public OriginState {
   [[nodiscard]] Watch::Member::Standing standing() const;
   void follow_watch(Instant now);
   [[nodiscard]] bool is_silent(Instant now, HasUnreadBytes has_unread_bytes);
+  void begin_silence(Instant issued_at, Instant now);
   void note_round_trip(const OriginChannel& channel, Instant asked_at);
 
   // origin_identity.cpp: whose the work is, and writes in doubt.

@@ -63,7 +63,8 @@ struct OriginChannel {
   DeliveryTimes delivery;
   PendingProbe probe;
   Suspicion suspicion;
-  bool slow = false;  ///< It has long had far less than its share.
+  std::uint16_t tcp_packets = 0;  ///< TcpState::packets, when it was last looked at.
+  bool slow = false;              ///< It has long had far less than its share.
 
   // Work.
   bool invited = false;  ///< It may take from the queue until it finds nothing there.

@@ -1,5 +1,6 @@
 // The origin's part in promise 6: what it tells its peer's Watch, and how it takes the verdict.
 #include <algorithm>
+#include <tuple>
 
 #include "protocol/markers.hpp"
 #include "protocol/origin.hpp"
@@ -37,6 +38,13 @@ Watch::Member::Standing Origin::standing() const {
           })};
 }
 
+// Its wait for our own thread counts only so far as the peer was asked in vain for others.
+void Origin::begin_silence(Instant issued_at, Instant now) {
+  const Instant waits_since = std::max(issued_at, clock_.since());
+  clock_.restart(now);
+  if (waits_since < now) clock_.backdate(std::max(waits_since, watched_.siblings_silent_since()));
+}
+
 // Work that moves leaves the watch alone. The Dialer joins it sooner, if it has a question.
 void Origin::follow_watch(Instant now) {
   const Watch::Member::Standing present = standing();
@@ -68,9 +76,14 @@ void Origin::heed_watch(Instant now, HasUnreadBytes has_unread_bytes) {
 }
 
 void Origin::heed_deep_queues(TcpStateOf state_of, Instant now) {
+  if (!is_waiting() || !watched_.has_joined()) return;
+  const Duration silence = peers_silence(now);
   // Before the last call hangs up on what TCP is still delivering by.
-  if (is_waiting() && watched_.has_joined() && peers_silence(now) >= kPeerDeadline - kTcpRecovery)
+  if (silence >= kPeerDeadline - kTcpRecovery) {
     watched_.note_delivery(last_deep_delivery(paths_, state_of, now));
+  } else if (silence >= kLapse && silence < kLongestTimeout) {
+    std::ignore = last_deep_delivery(paths_, state_of, now);  // That much is from before.
+  }
 }
 
 // On a busy node the verdict overtakes the task that would read an answer.
@@ -82,7 +95,7 @@ bool Origin::is_silent(Instant now, HasUnreadBytes has_unread_bytes) {
   if (!is_waiting()) return true;
   // The wait for the first question comes out of the overtime.
   const Watch::Member::View view = watched_.look(now);
-  const Instant due = std::max(view.signed_at, view.since - kLapse) + kPeerDeadline;
+  const Instant due = std::max(view.signed_at, view.since - kBetweenQuestions) + kPeerDeadline;
   if (std::ranges::none_of(paths_.channels(), has_answer) && !dialer_.awaits_a_handshake(due, now))
     return true;
   STILE_RARE("origin: a handshake is waited for");

@@ -43,8 +43,10 @@ class SilenceClock {
   void resume(Instant now) {
     const Instant held_since = unanswered_since();
     restart(now);
-    held_since_ = held_since;
+    backdate(held_since);
   }
+  /// After restart(). Its work had been waiting in its node, and its peer silent, since then.
+  void backdate(Instant since) { held_since_ = since; }
   /// Bytes of any kind, on a connection that has been welcomed. To a sender that hears nothing TCP
   /// allows one late burst. A second shows that the first was acknowledged.
   void handle_bytes(Arrivals& arrivals, Duration own_wait, Instant now) {
@@ -80,7 +82,7 @@ class SilenceClock {
   [[nodiscard]] Instant since_but_for_stops() const { return since_ - stopped_for_; }
   /// The same, with no delay of ours excused.
   [[nodiscard]] Instant unexcused_since() const { return heard_us_at_; }
-  /// As since(), or earlier if its node has held it meanwhile.
+  /// As since(), or earlier if its node has kept it back meanwhile.
   [[nodiscard]] Instant unanswered_since() const { return std::min(since_, held_since_); }
 
  private:

@@ -39,6 +39,38 @@ class Submissions : public testing::Test {
   SubmissionQueue queue_{100, budget_};
 };
 
+TEST_F(Submissions, EveryPageSaysWhenItsWorkWasIssued) {
+  const Instant before = std::chrono::steady_clock::now();
+  must(push(0, kLong));
+  must(push(kLong, 1));
+  const Instant after = std::chrono::steady_clock::now();
+  for (bool more = true; more;) {
+    std::vector<Command> page;
+    SubmissionQueue::Issue issue;
+    more = queue_.take(page, &issue);
+    EXPECT_GE(issue.at, before);
+    EXPECT_LE(issue.at, after);
+  }
+}
+
+TEST_F(Submissions, WorkIsNoOlderThanItsResetAndAFlushIsNone) {
+  const auto mark = [&](Command::Kind kind) {
+    must(queue_.push(kind, 1, [](std::size_t) { return protocol::Request{}; }));
+  };
+  const auto issued_at = [&] {
+    std::vector<Command> page;
+    SubmissionQueue::Issue issue;
+    EXPECT_FALSE(queue_.take(page, &issue));
+    return issue.at;
+  };
+  mark(Command::Kind::flush);
+  EXPECT_EQ(issued_at(), kNever);
+  must(push(0, 1));
+  const Instant before = std::chrono::steady_clock::now();
+  mark(Command::Kind::reset);
+  EXPECT_GE(issued_at(), before);
+}
+
 TEST_F(Submissions, ALongBatchKeepsItsPlaceAndItsFenceAndIsTakenInPages) {
   must(push(0, 3));
   queue_.fence();

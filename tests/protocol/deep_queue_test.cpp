@@ -21,7 +21,10 @@ class ADeepQueue : public testing::Test, public OriginRig {
     const Instant began = now;
     for (; !origin.failure(); run()) {
       now += 1ms;
-      tcp = {round_trip, std::max(now - began - delivers_for, Duration::zero()), deviation};
+      const Duration since_delivery = std::max(now - began - delivers_for, Duration::zero());
+      const auto packets = static_cast<std::uint16_t>(1 + (now - began - since_delivery) / 1ms);
+      tcp = {round_trip, peer_retransmits ? (now - began) % 750ms : since_delivery, deviation,
+             packets};
       if (now >= watch.deadline()) std::ignore = watch.poll(now);
       origin.heed_deep_queues([](const OriginChannel&) { return tcp; }, now);
       origin.heed_watch(now);
@@ -29,6 +32,8 @@ class ADeepQueue : public testing::Test, public OriginRig {
     }
     return now - began;
   }
+
+  bool peer_retransmits = false;
 };
 
 TEST_F(ADeepQueue, FailsNoPeerUntilTcpHasDeliveredNothingForTwoSeconds) {
@@ -43,6 +48,12 @@ TEST_F(ADeepQueue, IsNotShownByOneLateAcknowledgement) {
   const Duration late =
       4s;  // TCP adds an eighth of it to the mean, and a quarter to the deviation.
   EXPECT_EQ(time_to_fail(late / 8, 800ms, late / 4), kVerdict);
+}
+
+// An earlier outage has held up the handshake, which is most of what TCP has measured.
+TEST_F(ADeepQueue, IsNotCrossedByWhatThePeerRetransmitsInAnOutageOneWay) {
+  peer_retransmits = true;
+  EXPECT_EQ(time_to_fail(800ms, 0s, 500ms), kVerdict);
 }
 
 TEST_F(ADeepQueue, IsNoExcuseForEver) {

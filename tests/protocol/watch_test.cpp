@@ -127,6 +127,20 @@ TEST_F(AWatchedPeer, NorByItsOwnAnswersIfItRefusesTheEndpoint) {
   EXPECT_EQ(fails_after(), kVerdict);
 }
 
+TEST_F(AWatchedPeer, ThatDiesKeepsItsSignsThoughItsHostThenRefusesEveryLane) {
+  origin.set_awaited(kIncarnation, {});
+  lag = 1s;
+  answer_datagrams(kAllLanes);
+  issue();
+  wait(1200ms);
+  answer_datagrams({});
+  wait(kLapse);
+  origin.set_awaited(kIncarnation, kAllLanes);
+  const Duration took = fails_after() - 1200ms;
+  EXPECT_GE(took, kPeerDeadline);
+  EXPECT_LE(took, 2250ms);
+}
+
 TEST_F(AWatchedPeer, NorByCopiesOfAnOldAnswerOrOneToNoQuestion) {
   issue();
   wait(10ms);
@@ -160,7 +174,7 @@ TEST_F(AWatchedPeer, IsNotFailedByDatagramsAloneWhileOurThreadHasYetToDialIt) {
 /// Endpoints of one node, to one peer.
 class SharedWatch : public testing::Test {
  protected:
-  OriginRig& issue(bool is_held = false) {
+  OriginRig& issue(bool is_held = false, Instant issued_at = kNever) {
     OriginRig& rig = rigs.emplace_back(small_pieces(), &watch);
     rig.dials_every_lane = rig.challenged = false;
     rig.now = now;
@@ -169,8 +183,9 @@ class SharedWatch : public testing::Test {
     };
     rig.add(1);
     if (is_held) rig.origin.hold();
+    if (issued_at != kNever) rig.origin.handle_issued(now, issued_at);
     rig.send();
-    spans.emplace_back(now, kNever);
+    spans.emplace_back(std::min(now, issued_at), kNever);
     return rig;
   }
   void wait(Duration time) {
@@ -212,6 +227,28 @@ TEST_F(SharedWatch, AsksADeadPeerNoMoreForAHundredEndpointsThanForOne) {
   EXPECT_LE(dials(), 100U + 9);
   EXPECT_LE(count([](const OriginRig& rig) { return rig.questions; }), 24U);
   for (const auto& [issued_at, failed_at] : spans) EXPECT_LE(failed_at - issued_at, kVerdict + 1ms);
+}
+
+TEST_F(SharedWatch, CountsTheWaitForABusyThreadWhileASiblingAskedInVain) {
+  issue();
+  wait(500ms);
+  for (const bool is_held : {false, true}) issue(is_held, now - 400ms);
+  wait(kVerdict);
+  for (const auto& [issued_at, failed_at] : spans) {
+    EXPECT_GE(failed_at - issued_at, kPeerDeadline);
+    EXPECT_LE(failed_at - issued_at, kVerdict + 1ms);
+  }
+}
+
+TEST_F(SharedWatch, ButNoneOfItInWhichNobodyAsked) {
+  const Instant issued_at = now;
+  wait(400ms);
+  const Instant asked_at = now;
+  issue(/*is_held=*/false, issued_at);
+  wait(200ms);
+  issue(/*is_held=*/false, issued_at);
+  wait(kVerdict);
+  for (const auto& span : spans) EXPECT_EQ(span.second - asked_at, kVerdict);
 }
 
 TEST_F(SharedWatch, LetsEveryResetFindTheOneLaneThatWorksThoughNoDatagramPasses) {

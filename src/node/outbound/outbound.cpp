@@ -130,14 +130,16 @@ bool Outbound::trims_at(Instant at) noexcept {
   return lock && at == trim_at_;
 }
 
-void Outbound::start_work(Instant now) {
+void Outbound::start_work(Instant now, Instant issued_at) {
   if (!origin_.is_waiting() && !origin_.is_set_aside()) {
     // One that is connected has measured its own peer.
     origin_.set_usual_delay(origin_.has_channels() ? Duration() : context_->delays.usual(now));
     heed_port_records(now);
   }
   if (!origin_.is_waiting()) origin_.set_awaited(awaited(), {});
-  origin_.handle_issued(now);
+  // The thread's own work is all that shows that the process was not stopped meanwhile.
+  const bool has_waited = issued_at < now - protocol::kFabricGrace && !origin_.is_waiting();
+  origin_.handle_issued(now, has_waited ? now - IoThread::worked_since(issued_at) : kNever);
   origin_.follow_gets(priority(), now);
 }
 
@@ -215,8 +217,8 @@ bool Outbound::ingest(Instant now) {
   if (is_full() && submissions_.resets() != resets_) origin_.cancel();
   held_back_ = is_full();
   if (held_back_) return false;
-  Instant issued_at = now;
-  bool more = !resumed && submissions_.take(commands_, &issued_at);
+  SubmissionQueue::Issue page;
+  bool more = !resumed && submissions_.take(commands_, &page);
   if (more) wake();
   const std::uint64_t first = taken_ever_;
   for (; taken_ < commands_.size() && take(commands_[taken_]); ++taken_)
@@ -235,14 +237,15 @@ bool Outbound::ingest(Instant now) {
                                              OutboundConnection::tcp_state);
     }
     if (turn_) turn_->follow(now);
-    start_work(now);
+    start_work(now, page.at);
     recall_lanes();
     health_.note_work(now);
     // Light use must not keep a flood's buffers for ever.
     const bool floods = taken_ever_ - origin_.retired() > QueueBudget::kShare;
     if (floods || !flooded_) trim_at_ = trim_time(now);
     flooded_ |= floods;
-    if (!origin_.failure()) issue_times_.note(first, issued_at, origin_.retired());
+    if (!origin_.failure())
+      issue_times_.note(first, page.was_first ? std::min(now, page.at) : now, origin_.retired());
     if (origin_.is_set_aside()) judge_pace(now);
   }
   // With a backlog, new requests would only join it. The lanes collect them as

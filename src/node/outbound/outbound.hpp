@@ -202,7 +202,7 @@ class Outbound final : public Task, public std::enable_shared_from_this<Outbound
   [[nodiscard]] Instant awaits_admission_since() const {
     return turn_ ? turn_->held_since() : kNever;
   }
-  void start_work(Instant now);
+  void start_work(Instant now, Instant issued_at = kNever);
   void keep_time(Instant now);
   void judge_pace(Instant now);
   void turn_to_watch(Peer& peer);

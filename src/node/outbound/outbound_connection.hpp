@@ -25,8 +25,8 @@ class OutboundConnection final : public Connection {
     const lanes::Socket& socket =
         static_cast<const OutboundConnection*>(channel.driver)->link_->stream().socket();
     const auto age = socket.unacknowledged_for();
-    if (!age) return {};
-    return {socket.round_trip(), *age, socket.round_trip_deviation()};
+    if (!age) return {.packets = socket.packets_delivered()};
+    return {socket.round_trip(), *age, socket.round_trip_deviation(), socket.packets_delivered()};
   }
 
  private:

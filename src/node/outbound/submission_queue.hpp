@@ -62,11 +62,11 @@ class SubmissionQueue {
     const std::lock_guard lock(mutex_);
     if (const Status room = admit(kind, count, luggage); !room) return tl::unexpected(room.error());
     // If memory is to run out, it must do so before anything has changed.
-    if (commands_.size() >= kPageCommands) turn_page();
-    const std::size_t first = commands_.size();
-    if (first + count > commands_.capacity()) commands_.reserve(2 * first + count);
-    for (std::size_t at = 0; at < count; ++at) commands_.push_back({make(at), kind});
-    return accept(commands_[first], count, luggage);
+    if (open_.commands.size() >= kPageCommands) turn_page();
+    const std::size_t first = open_.commands.size();
+    if (first + count > open_.commands.capacity()) open_.commands.reserve(2 * first + count);
+    for (std::size_t at = 0; at < count; ++at) open_.commands.push_back({make(at), kind});
+    return accept(open_.commands[first], count, luggage);
   }
 
   /// Whether so many requests would be accepted now, before the caller pays for making them.
@@ -82,16 +82,22 @@ class SubmissionQueue {
 
   void fence() { fenced_.store(true, std::memory_order_relaxed); }
 
+  /// Of a page.
+  struct Issue {
+    Instant at = kNever;     ///< When its last reset was accepted, or else its first request.
+    bool was_first = false;  ///< No page was ahead of it then.
+  };
   /// Exchanges the oldest page for `commands`, which is empty. True if there are
-  /// more, of which the reader will not be told again. `issued_at` is lowered to when the first
-  /// was accepted, if that is known.
-  [[nodiscard]] bool take(std::vector<Command>& commands, Instant* issued_at = nullptr) {
+  /// more, of which the reader will not be told again.
+  [[nodiscard]] bool take(std::vector<Command>& commands, Issue* issue = nullptr) {
     const std::lock_guard lock(mutex_);
-    const Instant first_at = std::exchange(first_at_, kNever);
-    if (issued_at != nullptr) *issued_at = std::min(*issued_at, first_at);
     attended_ = false;
     announced_ = !full_pages_.empty();
-    (announced_ ? full_pages_.front() : commands_).swap(commands);
+    Page& page = announced_ ? full_pages_.front() : open_;
+    if (issue != nullptr) *issue = {page.issued_at, has_first_page_};
+    page.issued_at = kNever;
+    has_first_page_ = false;
+    page.commands.swap(commands);
     if (announced_) full_pages_.pop_front();
     return announced_;
   }
@@ -167,13 +173,13 @@ class SubmissionQueue {
     std::unique_ptr<RequestCopies> spent;  // Freed after the lock.
     const std::lock_guard lock(mutex_);
     if (copies_ && copies_->is_spent(retired_.load(std::memory_order_acquire))) spent.swap(copies_);
-    if (commands_.empty()) commands_.shrink_to_fit();
+    if (open_.commands.empty()) open_.commands.shrink_to_fit();
   }
 
   [[nodiscard]] std::size_t size() const {
     const std::lock_guard lock(mutex_);
-    std::size_t count = commands_.size();
-    for (const auto& page : full_pages_) count += page.size();
+    std::size_t count = open_.commands.size();
+    for (const auto& page : full_pages_) count += page.commands.size();
     return count;
   }
 
@@ -191,9 +197,14 @@ class SubmissionQueue {
   /// the reader can take it in a little at a time.
   static constexpr std::size_t kPageCommands = 1024;
 
+  struct Page {
+    std::vector<Command> commands;
+    Instant issued_at = kNever;  // As in Issue.
+  };
+
   void turn_page() {
-    full_pages_.emplace_back().swap(commands_);
-    commands_.reserve(kPageCommands);
+    std::swap(full_pages_.emplace_back(), open_);
+    open_.commands.reserve(kPageCommands);
   }
 
   // A long batch takes milliseconds to write out, for which an I/O thread must not be kept
@@ -206,17 +217,19 @@ class SubmissionQueue {
     if (const Status room = admit(kKind, count, luggage); !room)
       return tl::unexpected(room.error());
     lock.unlock();
-    std::list<std::vector<Command>> pages;
+    std::list<Page> pages;
+    const Instant now = std::chrono::steady_clock::now();
     for (std::size_t at = 0; at < count; ++at) {
-      if (at % kPageCommands == 0) pages.emplace_back().reserve(kPageCommands);
-      pages.back().push_back({make(at), kKind});
+      if (at % kPageCommands == 0)
+        pages.emplace_back(Page{{}, now}).commands.reserve(kPageCommands);
+      pages.back().commands.push_back({make(at), kKind});
     }
 
     const std::lock_guard again(mutex_);
     if (const Status room = admit(kKind, count, luggage); !room)
       return tl::unexpected(room.error());
-    if (!commands_.empty()) turn_page();
-    Command& first = pages.front().front();
+    if (!open_.commands.empty()) turn_page();
+    Command& first = pages.front().commands.front();
     full_pages_.splice(full_pages_.end(), pages);
     return accept(first, count, luggage);
   }
@@ -281,6 +294,16 @@ class SubmissionQueue {
     return accepted_ - retired_seen_ - beside + count <= depth_ + extra_room(kind);
   }
 
+  // A reset has two seconds of its own. Most commands cost no reading of the clock.
+  void note_time(const Command& first) {
+    const bool is_reset = first.kind == Command::Kind::reset;
+    const Page& oldest = full_pages_.empty() ? open_ : full_pages_.front();
+    if (&first == oldest.commands.data()) has_first_page_ = true;
+    const bool begins_work = first.kind == Command::Kind::request && open_.issued_at == kNever &&
+                             !open_.commands.empty();
+    if (is_reset || begins_work) open_.issued_at = std::chrono::steady_clock::now();
+  }
+
   /// Once the commands are in their pages. True if the reader has to be told.
   [[nodiscard]] bool accept(Command& first, std::size_t commands, Luggage luggage) {
     const std::size_t count = luggage.numbers_for(commands);
@@ -298,10 +321,7 @@ class SubmissionQueue {
     if (luggage.copy != nullptr) copies_->keep(*luggage.copy, accepted_);
     if (luggage.lists != nullptr)
       copies_->keep(luggage.lists->table(), accepted_, retired_.load(std::memory_order_acquire));
-    const Command& oldest = full_pages_.empty() ? commands_.front() : full_pages_.front().front();
-    // A reset has two seconds of its own.
-    if (&first == &oldest || first.kind == Command::Kind::reset)
-      first_at_ = std::chrono::steady_clock::now();
+    note_time(first);
     // If a fence comes between this look and this store, everything issued before
     // it is ahead of us in the queue already, so the one fence serves for both.
     if (fenced_.load(std::memory_order_relaxed) && (!soft_ || first.kind == Command::Kind::reset)) {
@@ -315,8 +335,8 @@ class SubmissionQueue {
 
   alignas(64) mutable Mutex mutex_;
   const std::size_t depth_;
-  std::vector<Command> commands_;
-  std::list<std::vector<Command>> full_pages_;  // Older than those.
+  Page open_;
+  std::list<Page> full_pages_;  // Older than that.
   std::uint64_t accepted_ = 0;
   std::uint64_t retired_seen_ = 0;
   struct {
@@ -324,12 +344,12 @@ class SubmissionQueue {
     std::uint64_t end = 0;
   } oversized_;  // The latest.
   std::uint64_t resets_ = 0;
-  Instant first_at_ = kNever;
   std::optional<Error> error_;
   bool soft_ = false;
   bool closed_ = false;
   bool announced_ = false;
-  bool attended_ = false;
+  bool attended_ : 1 = false;
+  bool has_first_page_ : 1 = false;  // The oldest has never had another ahead of it.
   Pace pace_ = Pace::prompt;
   std::atomic<bool> fenced_{false};
   std::uint16_t since_work_ = 0;  // At least so many of the latest are no work.

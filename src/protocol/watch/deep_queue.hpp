@@ -7,6 +7,9 @@
 // behind such a queue, where it ends once the bytes that we had written have been delivered.
 #pragma once
 
+#include <cstdint>
+#include <optional>
+
 #include "protocol/multipath/path_set.hpp"
 
 namespace stile::protocol {
@@ -14,13 +17,16 @@ namespace stile::protocol {
 /// What TCP says of one connection.
 struct TcpState {
   Duration round_trip{};
-  /// Since the peer's kernel last acknowledged anything. The longest there is if it takes no more.
+  /// Since the peer's kernel last sent an acknowledgement, which may have been of nothing new. The
+  /// longest there is if it takes no more.
   Duration unacknowledged_for = Duration::max();
-  Duration deviation{};  ///< Of the round trip.
+  Duration deviation{};                    ///< Of the round trip.
+  std::optional<std::uint16_t> packets{};  ///< How many are known to have arrived. It wraps.
 };
 using TcpStateOf = TcpState (*)(const OriginChannel&);
 
-/// When TCP last delivered something through such a queue, or zero.
-[[nodiscard]] Instant last_deep_delivery(const PathSet& paths, TcpStateOf state_of, Instant now);
+/// When TCP last delivered something through such a queue, or zero if it has not since the last
+/// call.
+[[nodiscard]] Instant last_deep_delivery(PathSet& paths, TcpStateOf state_of, Instant now);
 
 }  // namespace stile::protocol

@@ -1,5 +1,6 @@
 // What an endpoint tells its peer's watch, and learns from it.
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "protocol/watch/watch.hpp"
@@ -44,6 +45,9 @@ void Watch::Member::stand(const Standing& standing, Instant now) {
   // Anybody's signs were no signs of the process that it now wants.
   const bool has_chosen =
       standing_.wanted == Incarnation::unknown && standing.wanted != standing_.wanted;
+  // What has come by a lane stays a sign when that lane is withdrawn, or begins to refuse.
+  if (has_joined_ && (standing.lanes != standing_.lanes || standing.refused != standing_.refused))
+    std::ignore = watch.base_of(*this);
   if (!has_joined_ || has_chosen) proved_at_ = answered_at_ = {};
   if (standing.since != standing_.since) must_dial_ = false;
   if (standing.is_held && (!has_joined_ || !standing_.is_held)) unseen_since_ = now;
@@ -157,6 +161,11 @@ void Watch::Member::note_vain_dial(Instant dialled_at, Instant now) {
 
 void Watch::Member::note_loss(Instant sent_at, Instant now) {
   watch_->budget_.note_loss(watch_->machine_, sent_at, now);
+}
+
+Instant Watch::Member::siblings_silent_since() {
+  const std::lock_guard lock(watch_->mutex_);
+  return watch_->members_.empty() ? kNever : watch_->start_of(*watch_->members_.front().member);
 }
 
 void Watch::Member::note_dial(LaneId lane, Instant now) {

@@ -30,12 +30,15 @@ Instant Watch::base_of(Member& member) const {
       at = std::max(at, sign.asked_at);
   };
   const Lanes heeded(standing.lanes & ~standing.refused);
-  if (heeded.none()) return standing.since;
   for (unsigned at = 0; at < lanes_.size(); ++at) {
     if (!heeded[member.trade(at)]) continue;
     heed(lanes_[at].by_tcp, member.proved_at_);
     heed(lanes_[at].by_datagram, member.answered_at_);
   }
+  // A host refuses dials once its process has died, and that takes no sign back. But one that
+  // refuses the endpoint and goes on answering has given it none.
+  if (heeded.none() && signed_at_ > std::max(member.proved_at_, member.answered_at_))
+    return standing.since;
   return std::max({standing.since, member.proved_at_,
                    passes_only_datagrams() ? Instant{} : member.answered_at_});
 }

@@ -268,6 +268,8 @@ class Watch::Member {
   void note_loss(Instant sent_at, Instant now);
 
   // These are for any.
+  /// When the silence of the member that has waited longest began, or never.
+  [[nodiscard]] Instant siblings_silent_since();
   void note_dial(LaneId lane, Instant now);
   /// `round_trip` is the kernel's, or zero.
   void note_connected(LaneId lane, bool is_fallback, Duration round_trip, Instant now);

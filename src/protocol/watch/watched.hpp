@@ -38,6 +38,7 @@ class Watched {
   // These are for one that has work.
   void stand(const Member::Standing& standing, Instant now) { member_->stand(standing, now); }
   [[nodiscard]] const Member::Standing& standing() const { return member_->standing(); }
+  [[nodiscard]] Instant siblings_silent_since() { return member_->siblings_silent_since(); }
   [[nodiscard]] Member::View look(Instant now) { return member_->look(now); }
   void ask(Watch::Lanes lanes, Instant now) { member_->ask(lanes, now); }
   void set_patience(Duration silence) { member_->set_patience(silence); }
