@@ -52,8 +52,13 @@ bool Origin::is_in_grace(Instant now) const {
   // Each step of a failover would otherwise renew the grace of the connection that has failed.
   const OriginChannel* const oldest = oldest_asker();
   const Instant heard = oldest != nullptr && oldest->is_up() ? oldest->heard.at() : heard_at();
-  return now - std::max(progress_at_, heard) < grace_ &&
-         std::ranges::any_of(paths_.channels(), is_asking);
+  const Instant since = std::max(progress_at_, heard);
+  if (now - since >= grace_ || std::ranges::none_of(paths_.channels(), is_asking)) return false;
+  if (now - since < kLongestDial || !watched_.has_joined()) return true;
+  // A longer grace is for a jam, and there is none to wait out if some lane has no queue.
+  return std::ranges::none_of(watched_.look(now).lanes, [&](const auto& lane) {
+    return lane.proved_at > since && lane.answered_at - lane.proved_at < kUsualLag;
+  });
 }
 
 bool OriginState::is_refused() const {

@@ -176,6 +176,59 @@ TEST(AFirstContactOnADeadLane, PassesOverALaneWithAQueueWhicheverAnswersLast) {
   EXPECT_EQ(rig.ends.at(1).lane, kFallback);
 }
 
+TEST(AFirstContactOnALongWay, ReachesTheOneLaneThatPassesTcp) {
+  constexpr Duration kTrip = 50ms;
+  for (unsigned sound = 0; sound < 4; ++sound) {
+    FirstContact rig;
+    const Instant began = rig.now;
+    // The first packets on a lane wait for ARP.
+    rig.echo = [&](unsigned /*lane*/) { return rig.now - began < kTrip ? 2 * kTrip : kTrip; };
+    const auto has_connected = [&](const OriginEnd& end) {
+      return end.lane == sound && !end.is_closed() &&
+             rig.now - end.channel->dial.began_at() >= 2 * kTrip;
+    };
+    rig.begin();
+    while (std::ranges::none_of(rig.ends, has_connected) && rig.now - began < 10s) rig.advance(1ms);
+    EXPECT_LT(rig.now - began, 1500ms) << sound;
+  }
+}
+
+TEST(AFirstContactOnALongWay, DialsAFallbackWithoutDatagramsIfTheFabricPassesOnlySmallPackets) {
+  constexpr Duration kTrip = 50ms;
+  FirstContact rig;
+  rig.challenged = true;
+  rig.answer_datagrams(Watch::Lanes(kAllLanes).reset(kFallback), kTrip);
+  rig.put(0, 'a');
+  rig.send();
+  for (const Instant until = rig.now + 4s; rig.now < until && rig.dials(kFallback) == 0;) {
+    rig.advance(kTrip);
+    for (std::size_t at = 0; at < rig.ends.size(); ++at) {
+      OriginEnd& end = rig.ends[at];
+      if (end.is_closed() || rig.now - end.channel->dial.began_at() < kTrip) continue;
+      if (!end.channel->is_up()) {
+        rig.tell(end, forge::welcome());
+        // Its first probe leaves ahead of the work, and all else is stuck behind that.
+      } else if (end.channel->probe.composed_at() < end.channel->dial.began_at() + 3 * kTrip) {
+        rig.tell(end, forge::report(1_s, {0, 0, 0, 0}));
+      }
+    }
+  }
+  EXPECT_GT(rig.dials(kFallback), 0U);
+}
+
+TEST(WorkInAJam, IsLeftToTcpUnlessSomeLaneHasNoQueue) {
+  for (const bool is_clear : {false, true}) {
+    FirstContact rig;
+    rig.origin.set_grace(3s);
+    // It has met the machine, or the grace would be all that it knows of the way.
+    rig.own_budget.note_trip({}, {QuestionBudget::Trip::Of::datagram, 0, 100us}, rig.now);
+    rig.answer_datagrams(rig.all_but_the_first(), is_clear ? kStep : 100ms);
+    rig.begin();
+    rig.advance(1s);
+    EXPECT_EQ(rig.ends.size() > 1, is_clear);
+  }
+}
+
 /// Its node makes many trips through a queue, which loses nothing.
 class AContactBehindAStandingQueue : public testing::Test, public FirstContact {
  protected:

@@ -106,6 +106,8 @@ std::size_t Dialer::preferred_lane() const {
 
 void Dialer::tend_freely(const Times& times) {
   const Instant now = times.now;
+  if (search_ && search_->answered_at <= times.waiting_since)
+    search_->answered_at = clock_.unexcused_since();
   if (!is_wide() && one_lane_will_do(times)) {
     STILE_RARE("lanes: one lane will do");
     return;
@@ -135,8 +137,12 @@ bool Dialer::one_lane_will_do(const Times& times) const {
   const auto is_enough = [&](const Path& lane) {
     return lane.works() && (!lane.fallback || deliveries_ == 0);
   };
+  Instant dialled_at = search_ ? search_->dialled_at : Instant{};
+  // Or each new connection that answers and moves nothing would have that time anew.
+  if (search_ && search_->answered_at > times.waiting_since && times.standing.queue == 0ms)
+    dialled_at = std::min(dialled_at, search_->answered_at);
   return std::ranges::any_of(paths_.lanes(), is_enough) && times.now >= fabric_distrusted_until_ &&
-         times.now - std::max(times.waiting_since, search_ ? search_->dialled_at : Instant{}) <
+         times.now - std::max(times.waiting_since, dialled_at) <
              std::max<Duration>(times.standing.queue > 0ms ? kPeerDeadline : kLongestDoubt,
                                 kTimeoutsPerReplacement * paths_.min_rtt());
 }

@@ -135,6 +135,7 @@ class Dialer {
     Instant expected_by{};        ///< The end of a handshake,
     Duration overtime{};          ///< which may be waited for for so long beyond the deadline.
     Instant awaited_at{};
+    Instant answered_at{};        ///< The first answer, since work last moved.
     unsigned awaited = 0;         ///< A bit for each lane that keeps a successor waiting.
     bool has_given_back = false;  ///< A descriptor, at the end of its turn, since the last dial.
     bool is_resting = false;
@@ -190,7 +191,7 @@ class Dialer {
   [[nodiscard]] Instant dial_awaited(Instant now);
   [[nodiscard]] Instant dial_earned(const Step& step, Watch::Lanes answered, const View& view,
                                     Instant now);
-  void dial_hidden(Watch::Lanes answered, Watch::Lanes in_use, Instant now);
+  bool dial_hidden(Watch::Lanes answered, Watch::Lanes in_use, Instant now);
   [[nodiscard]] Instant dial_blind(const Step& step, const View& view, const Times& times);
   [[nodiscard]] Instant call_last(const View& view, Instant now);
   [[nodiscard]] Step last_step(Instant now) const;
@@ -205,7 +206,8 @@ class Dialer {
   /// The answer that the watch has had took no longer than the step's lane always has.
   [[nodiscard]] bool is_only_long(const Step& step, const View& view) const;
   [[nodiscard]] Duration patience(int doublings, const Step& step, const View& view) const;
-  void cancel_lost_dials(Instant now);
+  /// Dials that nothing has earned may be too young to be called lost.
+  void cancel_lost_dials(bool spares_the_young, Instant now);
   [[nodiscard]] Instant withdraw_lost_dials(const View& view, Instant now);
   void await_handshake(int round_trips, Duration each, Duration least, Instant now);
 

@@ -492,13 +492,20 @@ Instant Dialer::dial_earned(const Step& step, Lanes answered, const View& view, 
   STILE_RARE_IF(has_connected, "lanes: a connection seems lost");
   // A hello is another matter, since a target may have reasons to keep it waiting.
   // Nor does a dial tell anything of datagrams on other lanes.
-  if (step.channel != nullptr && step.channel->state == State::dialling && !is_dark &&
-      way.lanes.at(raw(step.channel->lane)).proved_at > clock_.since_but_for_stops())
-    watched_.note_vain_dial(step.at, now);
-  cancel_lost_dials(now);
-  // A queue may have lost a whole round of dials.
-  if (way.restraint == 0ns && search_->earned >= (is_clear ? 1 : kUsualLanes))
-    dial_hidden(answered, step.in_use, now);
+  const bool is_vain =
+      step.channel != nullptr && step.channel->state == State::dialling && !is_dark &&
+      way.lanes.at(raw(step.channel->lane)).proved_at > clock_.since_but_for_stops();
+  if (is_vain) watched_.note_vain_dial(step.at, now);
+  cancel_lost_dials(/*spares_the_young=*/!way.is_asked, now);
+  // A queue may have lost a whole round of dials. But a way that loses two, and has neither lost
+  // nor delayed a question, is only long. There is then no time to try the rest one by one.
+  const bool is_barred = is_vain && !is_clear && search_->earned > 0 && !way.is_asked &&
+                         !way.loses && way.troubled_at < clock_.since_but_for_stops() &&
+                         dark_lanes(way).none();
+  if (way.restraint == 0ns && (is_barred || search_->earned >= (is_clear ? 1 : kUsualLanes))) {
+    while (dial_hidden(answered, step.in_use, now) && is_barred) {
+    }
+  }
   if (search_->earned < UINT8_MAX) ++search_->earned;
   Dial& dial = redial(lane, now).dial;
   dial.is_earned_ = true;
@@ -509,8 +516,8 @@ Instant Dialer::dial_earned(const Step& step, Lanes answered, const View& view, 
 }
 
 // Lanes that answer and lead nowhere must not hide one that passes no datagrams. So one of the rest
-// is dialled too.
-void Dialer::dial_hidden(Lanes answered, Lanes in_use, Instant now) {
+// is dialled too, if any is left.
+bool Dialer::dial_hidden(Lanes answered, Lanes in_use, Instant now) {
   Lanes hidden;
   for (const Path& each : paths_.lanes()) {
     hidden[index_of(each)] =
@@ -518,9 +525,10 @@ void Dialer::dial_hidden(Lanes answered, Lanes in_use, Instant now) {
         (is_untried(each) || search_->lanes.at(index_of(each)) < now - kPeerDeadline);
   }
   Path* const lane = next_lane(hidden, in_use);
-  if (lane == nullptr) return;
+  if (lane == nullptr) return false;
   STILE_RARE("lanes: an answer earns a dial of another lane");
   redial(*lane, now).dial.is_blind_ = true;
+  return true;
 }
 
 // On a way that shows no trouble a dial costs little, and only several tell that TCP is barred.
@@ -551,14 +559,15 @@ Duration Dialer::patience(int doublings, const Step& step, const View& view) con
 }
 
 // TCP would repeat them, and each would be a second handshake. Bulk has a use for them all.
-void Dialer::cancel_lost_dials(Instant now) {
+void Dialer::cancel_lost_dials(bool spares_the_young, Instant now) {
   const View view = watched_.has_joined() ? watched_.look(now) : View();
   const bool is_clear = view.round_trip > 0ns && !view.is_sparing;
   for (const auto& channel : paths_.channels()) {
     if (!is_under_way(*channel) || channel->has_connected() || channel->dial.began_at_ >= now)
       continue;
     // Its lane may be long, and pass no datagrams.
-    if (is_clear && channel->dial.is_blind_ && now - channel->dial.began_at_ < kLongestDial)
+    if ((is_clear || spares_the_young) && channel->dial.is_blind_ &&
+        now - channel->dial.began_at_ < kLongestDial)
       continue;
     const Path& lane = paths_[*channel];
     if (lane.fallback || !needs_every_lane() || keeps_to_one_lane()) paths_.hang_up(*channel);
@@ -724,7 +733,7 @@ void Dialer::handle_connected(OriginChannel& channel, Instant now, Duration roun
   if (!paths_.any_up() && !fabric_on_probation_ &&
       search_->awaited_at <= clock_.since_but_for_stops() &&
       now < clock_.since() + kPeerDeadline - kTcpRecovery && search_->connected_in >= kFabricGrace)
-    cancel_lost_dials(now);
+    cancel_lost_dials(/*spares_the_young=*/false, now);
 }
 
 void Dialer::handle_opening(const OriginChannel& channel, Instant now) {

@@ -8,7 +8,6 @@ import asyncio
 import contextlib
 import itertools
 import json
-import os
 import select
 import socket
 import struct
@@ -20,9 +19,7 @@ import stile
 KEY = stile.ClusterKey(bytes(range(32)))
 BETWEEN_CONTACTS_S, BETWEEN_MESSAGES_S = 0.04, 0.2
 TICK_S, GAP_NS = 0.005, 20_000_000
-BETWEEN_LOOKS_S = 0.25
-# tcpi_last_data_recv and tcpi_bytes_received, of struct tcp_info.
-TCP_INFO = struct.Struct("52xI72xQ")
+TCP_HEADER = struct.Struct("!HHI4xB")
 
 Peer = tuple[stile.Address, stile.RegionHandle]
 
@@ -39,29 +36,19 @@ async def watch() -> None:
             record("gap", since_ns=since_ns)
 
 
-def last_bytes(descriptor: int) -> tuple[int, int] | None:
-    """The peer's port, and when the kernel last had bytes from it."""
-    with contextlib.suppress(OSError):
-        # A duplicate would keep it open behind the node's back.
-        borrowed = socket.socket(fileno=descriptor)
-        try:
-            now_ns = time.monotonic_ns()
-            info = borrowed.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, TCP_INFO.size)
-            ago_ms, count = TCP_INFO.unpack(info)
-            if count > 0:
-                return borrowed.getpeername()[1], now_ns - ago_ms * 1_000_000
-        finally:
-            borrowed.detach()
-    return None
-
-
 async def note_answers() -> None:
-    """What a stopped process wrote is retransmitted by its kernel, maybe long afterwards."""
-    while True:
-        await asyncio.sleep(BETWEEN_LOOKS_S)
-        found = filter(None, (last_bytes(int(name)) for name in os.listdir("/proc/self/fd")))
-        for port, came_ns in dict(sorted(found)).items():
-            record("answer", port=port, came_ns=came_ns)
+    """What a stopped or dead process wrote is retransmitted by its kernel, maybe much later."""
+    seen = set()
+    with socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_TCP) as tap:
+        tap.setblocking(False)
+        while True:
+            packet = await asyncio.get_running_loop().sock_recv(tap, 1 << 16)
+            segment = packet[4 * (packet[0] & 15) :]
+            port, own_port, sequence, offset = TCP_HEADER.unpack_from(segment)
+            length = len(segment) - 4 * (offset >> 4)
+            if length > 0 and (bytes_at := (packet[12:20], port, own_port, sequence)) not in seen:
+                seen.add(bytes_at)
+                record("answer", port=port)
 
 
 async def add(endpoint: stile.Endpoint, rank: int, peer: Peer, is_first: bool) -> bool:

@@ -74,7 +74,7 @@ def last_answer_ns(events: list[Event], contact: Event) -> int:
     if contact["is_first"]:
         return 0
     port = PORT + contact["rank"]
-    times = (each["came_ns"] for each in of(events, "answer") if each["port"] == port)
+    times = (each["at_ns"] for each in of(events, "answer") if each["port"] == port)
     return max((at_ns for at_ns in times if at_ns < contact["at_ns"]), default=0)
 
 
