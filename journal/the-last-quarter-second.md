@@ -9,12 +9,12 @@ The release runs had batches of 4,500 puts. Each outage ends some 150 endpoints,
 
 | Build | Stile | The history's client | Outages | Median, ms | Longest three |
 |---|---|---|---|---|---|
-| Release | Before | Before | 57 | 2,117 | 2,884; 2,947; 2,955 |
-| Release | Only the wait for the thread counted, and old news dropped | Before | 74 | 2,117 | 2,221; 2,834; 2,910 |
-| Release | After | Before, with a last look | 37 | 2,121 | 2,164; 2,194; 2,205 |
+| Release | Before | Before | 57 | 2,119 | 2,884; 2,947; 2,955 |
+| Release | Only the wait for the thread counted, and old news dropped | Before | 74 | 2,118 | 2,221; 2,834; 2,910 |
+| Release | After | Before, with a last look | 37 | 2,123 | 2,164; 2,194; 2,205 |
 | Release | Before | After | 37 | 2,112 | 2,128; 2,132; 2,135 |
 | Release | After | After | 37 | 2,110 | 2,130; 2,131; 2,145 |
-| ASan | Before | Before | 25 | 2,105 | 2,138; 2,156; 2,217 |
+| ASan | Before | Before | 25 | 2,109 | 2,138; 2,156; 2,217 |
 | ASan | After | After | 25 | 2,105 | 2,128; 2,160; 2,161 |
 
 The fourth row shows that most of the tail was the client's doing. The second has two traced waits that were not: no endpoint read anything in them. So that cause is rare, and 37 outages need not show it.
