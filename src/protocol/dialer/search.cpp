@@ -77,10 +77,9 @@ Instant last_question_at(Lanes lanes, const Watch::Member::View& view) {
   return at;
 }
 
-Lanes prompt_among(Lanes answered, const Watch::Member::View& view) {
+Lanes answered_within(Duration time, Lanes answered, const Watch::Member::View& view) {
   for (std::size_t lane = 0; lane < kMaxLanes; ++lane) {
-    if (view.lanes[lane].answered_at - view.lanes[lane].proved_at >= kUsualLag)
-      answered[lane] = false;
+    if (view.lanes[lane].answered_at - view.lanes[lane].proved_at >= time) answered[lane] = false;
   }
   return answered;
 }
@@ -114,7 +113,14 @@ Asked ask_since(Instant at, Lanes lanes, Watched& watched, const Watch::Member::
   watched.ask(lanes & ~asked_since(at, view), now);
   const Watch::Member::View after = watched.look(now);
   lanes &= asked_since(at, after);
-  return {lanes, last_question_at(lanes, after)};
+  // That the watch has asked one again is no reason to wait for longer.
+  Instant last_at{};
+  for (std::size_t lane = 0; lane < kMaxLanes; ++lane) {
+    const auto& seen = after.lanes[lane];
+    const Instant first_at = seen.owed_since > at ? seen.owed_since : kNever;
+    if (lanes[lane]) last_at = std::max(last_at, std::min(first_at, seen.asked_at));
+  }
+  return {lanes, last_at};
 }
 
 /// Those who wait leave a full link to those whose handshakes have begun. They come back out of
@@ -377,7 +383,12 @@ Instant Dialer::ask_about(const Step& step, const View& view, const Times& times
 
   Lanes lanes;
   Instant next = kNever;
-  if (paths_.any_up() && times.probe_timeout < kFabricGrace) {
+  const Instant asked_at = last_question_at(all_lanes(), view);
+  if (unasked.none() && view.signed_at > asked_at && view.restraint == 0ns) {
+    // All were lost, and the watch asks no more, since it has had a sign by some sibling.
+    next = asked_at + std::max(kBetweenQuestions, with_margin(trip));
+    if (times.now >= next) lanes = all_lanes();
+  } else if (paths_.any_up() && times.probe_timeout < kFabricGrace) {
     lanes = unasked;
   } else if (unasked != all_lanes()) {
     // Until something has come back nothing tells how long a queue may be, and a full one loses
@@ -412,11 +423,14 @@ bool Dialer::is_only_long(const Step& step, const View& view) const {
 }
 
 Instant Dialer::dial_earned(const Step& step, Lanes answered, const View& view, Instant now) {
-  const Lanes prompt = prompt_among(answered, view);
+  const Lanes prompt = answered_within(kUsualLag, answered, view);
   const View way = prompt.any() ? without_queue(view) : view;
   const bool has_connected = step.channel != nullptr && step.channel->has_connected();
   const bool is_clear = way.round_trip < kFabricGrace + own_lag_;
-  Path& lane = *next_lane(way.round_trip < view.round_trip ? prompt : answered, step.in_use);
+  // Whichever answer has come last, a lane with a queue is passed over for one that has none.
+  const Duration slow = way.round_trip < view.round_trip ? kUsualLag : kFabricGrace;
+  Path& lane =
+      *next_lane(prompt.any() ? answered_within(slow, answered, view) : answered, step.in_use);
   if (search_->overtaken_step_at != step.at) {
     search_->overtaken_step_at = step.at;
     search_->overtaken_at = std::max(first_answer_at(answered, way), step.at);
@@ -453,7 +467,10 @@ Instant Dialer::dial_earned(const Step& step, Lanes answered, const View& view, 
   // With the whole fabric mute, a fallback replaces nothing, and is wanted whatever the cause.
   const bool is_spare = is_clear && lane.fallback && lane.current == nullptr && paths_.any_up() &&
                         std::max(way.lag, target_lag_.delay()) < kFabricGrace && !target_crowded_;
-  if (const int doublings = search_->earned - (has_failed || is_spare ? 1 : 0); doublings >= 0)
+  // Lanes may fail one after another, so each of the rest has one dial without delay.
+  const bool moves_on = has_connected && has_failed && is_untried(lane);
+  if (const int doublings = search_->earned - (has_failed || is_spare ? 1 : 0);
+      doublings >= 0 && !moves_on)
     due = std::max(due, step.sure_at + patience(doublings, step, way));
   // Another lane may only be shorter.
   if (step.channel != nullptr && !is_dark) {
@@ -475,13 +492,20 @@ Instant Dialer::dial_earned(const Step& step, Lanes answered, const View& view, 
   STILE_RARE_IF(has_connected, "lanes: a connection seems lost");
   // A hello is another matter, since a target may have reasons to keep it waiting.
   // Nor does a dial tell anything of datagrams on other lanes.
-  if (step.channel != nullptr && step.channel->state == State::dialling && !is_dark &&
-      way.lanes.at(raw(step.channel->lane)).proved_at > clock_.since_but_for_stops())
-    watched_.note_vain_dial(step.at, now);
-  cancel_lost_dials(now);
-  // A queue may have lost a whole round of dials.
-  if (way.restraint == 0ns && search_->earned >= (is_clear ? 1 : kUsualLanes))
-    dial_hidden(answered, step.in_use, now);
+  const bool is_vain =
+      step.channel != nullptr && step.channel->state == State::dialling && !is_dark &&
+      way.lanes.at(raw(step.channel->lane)).proved_at > clock_.since_but_for_stops();
+  if (is_vain) watched_.note_vain_dial(step.at, now);
+  cancel_lost_dials(/*spares_the_young=*/!way.is_asked, now);
+  // A queue may have lost a whole round of dials. But a way that loses two, and has neither lost
+  // nor delayed a question, is only long. There is then no time to try the rest one by one.
+  const bool is_barred = is_vain && !is_clear && search_->earned > 0 && !way.is_asked &&
+                         !way.loses && way.troubled_at < clock_.since_but_for_stops() &&
+                         dark_lanes(way).none();
+  if (way.restraint == 0ns && (is_barred || search_->earned >= (is_clear ? 1 : kUsualLanes))) {
+    while (dial_hidden(answered, step.in_use, now) && is_barred) {
+    }
+  }
   if (search_->earned < UINT8_MAX) ++search_->earned;
   Dial& dial = redial(lane, now).dial;
   dial.is_earned_ = true;
@@ -492,8 +516,8 @@ Instant Dialer::dial_earned(const Step& step, Lanes answered, const View& view, 
 }
 
 // Lanes that answer and lead nowhere must not hide one that passes no datagrams. So one of the rest
-// is dialled too.
-void Dialer::dial_hidden(Lanes answered, Lanes in_use, Instant now) {
+// is dialled too, if any is left.
+bool Dialer::dial_hidden(Lanes answered, Lanes in_use, Instant now) {
   Lanes hidden;
   for (const Path& each : paths_.lanes()) {
     hidden[index_of(each)] =
@@ -501,9 +525,10 @@ void Dialer::dial_hidden(Lanes answered, Lanes in_use, Instant now) {
         (is_untried(each) || search_->lanes.at(index_of(each)) < now - kPeerDeadline);
   }
   Path* const lane = next_lane(hidden, in_use);
-  if (lane == nullptr) return;
+  if (lane == nullptr) return false;
   STILE_RARE("lanes: an answer earns a dial of another lane");
   redial(*lane, now).dial.is_blind_ = true;
+  return true;
 }
 
 // On a way that shows no trouble a dial costs little, and only several tell that TCP is barred.
@@ -511,11 +536,21 @@ Duration Dialer::patience(int doublings, const Step& step, const View& view) con
   const bool has_connected = step.channel != nullptr && step.channel->has_connected();
   // A lane that is as long as it has always been has no queue to fear.
   const int round_trips = is_only_long(step, view) ? 1 : kRoundTripsOfPatience;
-  Duration first = std::max(round_trips * view.round_trip, kSlowestTick);
+  Duration trip = view.round_trip;
+  bool is_hurried = false;
+  if (has_connected && view.restraint == 0ns) {
+    // The last answer may have come by a longer lane, or have had a pause in it.
+    const auto& own = view.lanes.at(raw(step.channel->lane));
+    if (own.proved_at > step.at) trip = std::min(trip, own.answered_at - own.proved_at);
+    // Another process answers, so the two seconds are running, and only a handshake tells which.
+    is_hurried = std::ranges::any_of(
+        view.lanes, [&](const auto& lane) { return lane.proved_at > view.signed_at; });
+  }
+  Duration first = std::max(round_trips * trip, kSlowestTick);
   // Behind a queue a packet has most likely been dropped, and TCP is about to repeat it.
-  if (has_connected && view.is_sparing) first += 2 * kLongestDoubt;
-  const Duration longest =
-      std::max(first, view.troubled_at > step.at ? kLongestDial : kBetweenBlindDials);
+  if (has_connected && view.is_sparing && !is_hurried) first += 2 * kLongestDoubt;
+  const Duration longest = std::max(
+      first, view.troubled_at > step.at && !is_hurried ? kLongestDial : kBetweenBlindDials);
   const Duration wait = std::min({first * (1 << std::min(doublings, 8)), longest, kPeerDeadline});
   // TCP itself waits no longer to repeat a SYN.
   if (!has_connected) return std::min(wait, std::max(kStableAfter, 2 * view.round_trip));
@@ -524,14 +559,15 @@ Duration Dialer::patience(int doublings, const Step& step, const View& view) con
 }
 
 // TCP would repeat them, and each would be a second handshake. Bulk has a use for them all.
-void Dialer::cancel_lost_dials(Instant now) {
+void Dialer::cancel_lost_dials(bool spares_the_young, Instant now) {
   const View view = watched_.has_joined() ? watched_.look(now) : View();
   const bool is_clear = view.round_trip > 0ns && !view.is_sparing;
   for (const auto& channel : paths_.channels()) {
     if (!is_under_way(*channel) || channel->has_connected() || channel->dial.began_at_ >= now)
       continue;
     // Its lane may be long, and pass no datagrams.
-    if (is_clear && channel->dial.is_blind_ && now - channel->dial.began_at_ < kLongestDial)
+    if ((is_clear || spares_the_young) && channel->dial.is_blind_ &&
+        now - channel->dial.began_at_ < kLongestDial)
       continue;
     const Path& lane = paths_[*channel];
     if (lane.fallback || !needs_every_lane() || keeps_to_one_lane()) paths_.hang_up(*channel);
@@ -697,7 +733,7 @@ void Dialer::handle_connected(OriginChannel& channel, Instant now, Duration roun
   if (!paths_.any_up() && !fabric_on_probation_ &&
       search_->awaited_at <= clock_.since_but_for_stops() &&
       now < clock_.since() + kPeerDeadline - kTcpRecovery && search_->connected_in >= kFabricGrace)
-    cancel_lost_dials(now);
+    cancel_lost_dials(/*spares_the_young=*/false, now);
 }
 
 void Dialer::handle_opening(const OriginChannel& channel, Instant now) {

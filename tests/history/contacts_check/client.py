@@ -9,6 +9,8 @@ import contextlib
 import itertools
 import json
 import select
+import socket
+import struct
 import sys
 import time
 
@@ -17,6 +19,7 @@ import stile
 KEY = stile.ClusterKey(bytes(range(32)))
 BETWEEN_CONTACTS_S, BETWEEN_MESSAGES_S = 0.04, 0.2
 TICK_S, GAP_NS = 0.005, 20_000_000
+TCP_HEADER = struct.Struct("!HHI4xB")
 
 Peer = tuple[stile.Address, stile.RegionHandle]
 
@@ -31,6 +34,21 @@ async def watch() -> None:
         await asyncio.sleep(TICK_S)
         if time.monotonic_ns() - since_ns > GAP_NS:
             record("gap", since_ns=since_ns)
+
+
+async def note_answers() -> None:
+    """What a stopped or dead process wrote is retransmitted by its kernel, maybe much later."""
+    seen = set()
+    with socket.socket(socket.AF_INET, socket.SOCK_RAW, socket.IPPROTO_TCP) as tap:
+        tap.setblocking(False)
+        while True:
+            packet = await asyncio.get_running_loop().sock_recv(tap, 1 << 16)
+            segment = packet[4 * (packet[0] & 15) :]
+            port, own_port, sequence, offset = TCP_HEADER.unpack_from(segment)
+            length = len(segment) - 4 * (offset >> 4)
+            if length > 0 and (bytes_at := (packet[12:20], port, own_port, sequence)) not in seen:
+                seen.add(bytes_at)
+                record("answer", port=port)
 
 
 async def add(endpoint: stile.Endpoint, rank: int, peer: Peer, is_first: bool) -> bool:
@@ -62,14 +80,15 @@ async def keep_in_touch(node: stile.Node, rank: int, peer: Peer) -> None:
 
 
 async def make_contacts(node: stile.Node, peers: list[Peer]) -> None:
-    watchdog = asyncio.create_task(watch())
+    watchers = [asyncio.create_task(watch()), asyncio.create_task(note_answers())]
     async with asyncio.TaskGroup() as contacts:
         for count in itertools.takewhile(lambda _: not is_over(), itertools.count()):
             rank = count % len(peers)
             work = keep_in_touch if count < len(peers) else contact
             contacts.create_task(work(node, rank, peers[rank]))
             await asyncio.sleep(BETWEEN_CONTACTS_S)
-    watchdog.cancel()
+    for watcher in watchers:
+        watcher.cancel()
 
 
 def main() -> None:
