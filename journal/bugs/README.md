@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 37 are open, 100 fixed in part and 845 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 37 are open, 100 fixed in part and 849 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -1045,3 +1045,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [LMCache serves another prompt's cache, after a READ outlasts its timeout](lmcache-timed-out-read-poisons-cache.md)
 - [A dead sender's write landed on a later transfer that had succeeded](dead-senders-write-destroys-confirmed-transfer.md)
 - [A container's restart discarded a killed agent's confirmed blocks](container-restart-discards-blocks.md)
+- [An outage one way passed for a deep queue, and `peer_failed` came late or never](one-way-outage-passes-for-a-deep-queue.md)
+- [Work's wait for a busy thread was added to its two seconds](wait-for-a-busy-thread-put-off-the-verdict.md)
+- [A lane that was withdrawn or began to refuse took its signs along](lost-lanes-took-their-signs-along.md)
+- [The history's client missed a busy node's reads](history-missed-half-the-sockets.md)
