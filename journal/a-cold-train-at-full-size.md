@@ -84,11 +84,13 @@ ea3e00eb and 9c2a8584 ran in turn on 32 quiet cores, with a key. Each figure is 
 | Depth 8 | 4,297, 3,891, 3,620 | 4,165, 4,214, 3,877 | |
 | Small ones, thousands: depth 1 | 30, 30, 31 | 30, 29, 41 | |
 | Depth 64 | 684, 701, 900 | 779, 745, 718 | |
-| Python's pair, depth 8 | 5,012, 5,246, 5,262 | **4,676, 4,954, 4,570** | |
+| Python's pair, depth 8 | 5,012, 5,246, 5,262 | 4,676, 4,954, 4,570 | |
 | NIXL, two senders of 1 KiB pages: µs | 386, 375, not kept | 411, 352, not kept | |
 | Mooncake, two of 256 B slices: ms | 78, 84, 72 | 80, 75, 87 | |
 
-The two in bold are wholly outside the old range, each by about a tenth. Neither is traced. The spoilt run gave 0.01 and 0.56, so its control must have stalled. In the first row, 0.4.0 has its own harness.
+`short`'s p99, in bold, is wholly outside the old range, by about a tenth. It is not traced, and [did not come back](measuring-release-0.4.1.md#against-040).
+Python's pair looked a tenth slower too, but seven later runs did not bear that out: 0.4.0 made a median of 4,588 handoffs a second (3,397 to 4,719), and afb9db89 5,452 (4,561 to 5,778). In three more, on another machine, the ranges overlap.
+The spoilt run gave 0.01 and 0.56, so its control must have stalled. In the first row, 0.4.0 has its own harness.
 
 The watch by itself, d1865766 against b021bca2, in two runs each. A third was spoilt by the host.
 
