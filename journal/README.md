@@ -13,7 +13,7 @@ crowd and rest (incast and pacing delay), seal (record header), parcel (block), 
 | Failover | [What counts as an answer](what-counts-as-an-answer.md); [a saturated node](a-saturated-node.md); [dialling on one](dialling-on-a-saturated-node.md); [overdue endpoints go first](overdue-endpoints-go-first.md); [full sockets and the fallback](full-sockets-and-the-fallback.md); [lanes on their own cards](lanes-on-their-own-cards.md); [one dial schedule](one-dial-schedule.md); [one search for a peer](one-search-for-a-peer.md); [one recovery for transfers and outboxes](one-recovery.md); [delay for each lane](delay-for-each-lane.md); [a clear connection](a-clear-connection.md); [sharing a port's failure](sharing-a-ports-failure.md); [probation](probation.md) |
 | A network that pushes back | [Estimates and hedges](estimates-and-hedges.md); [one rule for a late lane](one-rule-for-a-late-lane.md); [which rules earn their place](which-rules-earn-their-place.md); [rivals on an overloaded fleet](rivals-on-an-overloaded-fleet.md); [a lane that is presumed fast](presumed-fast.md); [a siege without turns](a-siege-without-turns.md); [trains take turns](taking-turns.md); [turns on a busy node](turns-on-a-busy-node.md); [gets behind queues](gets-behind-queues.md); [a fair yardstick](a-fair-yardstick.md); [congestion in the simulator](congestion-in-the-simulator.md); [testing on shaped links](testing-on-shaped-links.md); [the clock is the peer's](the-clock-is-the-peers.md); [credits for bulk bytes](bulk-credits.md) |
 | Isolation | [Transfers that fail alone](transfers-that-fail-alone.md); [cutting requests late](cutting-requests-late.md); [batches longer than the queue](batches-longer-than-the-queue.md); [what a peer can make large](what-a-peer-can-make-large.md); [running out of memory](running-out-of-memory.md); [what a child inherits](what-a-child-inherits.md); [checking registered memory](checking-registered-memory.md) |
-| Speed | [Measuring release 0.4](measuring-release-0.4.md), and [0.3](measuring-release-0.3.md); [the baseline](00-the-baseline.md); [lending pages](05-lending-pages.md); [epoll or io_uring](06-epoll-or-io-uring.md); [tasks and wakeups](07-tasks-and-wakeups.md); [real round trips](real-round-trips.md); [what a stall costs](11-what-a-stall-costs.md); [wakeups, again](12-wakeups-again.md); [gets and small pages](gets-and-small-pages.md); [turns of the lock](turns-of-the-lock.md); [short pages and slices](short-pages-and-slices.md); [sizes that nobody tuned to](sizes-nobody-tuned-to.md); [where the CPU time goes](where-the-cpu-time-goes.md); [threads that own their connections](threads-that-own-their-connections.md); [extra streams](extra-streams.md); [what the fixes cost](what-the-fixes-cost.md), and [those of 0.3](what-the-fixes-of-0.3-cost.md); [what identity costs](what-identity-costs.md); [signing and encryption](signing-and-encryption.md); [a lone block](a-lone-block.md); [staging on a virtual machine](staging-on-a-virtual-machine.md); [a paired yardstick](a-paired-yardstick.md); [an idle core for each thread](an-idle-core-for-each-thread.md); [timing credits and pinning together](timing-credits-and-pinning-together.md); [lists of pages](page-lists.md); [passes over the paths](passes-over-the-paths.md); [the main job's roofline](the-main-jobs-roofline.md); [where the time goes on one machine](where-the-time-goes-on-one-machine.md); [a shorter first contact](a-shorter-first-contact.md); [a quiet rank](a-quiet-rank.md); [hashing from memory](hashing-from-memory.md) |
+| Speed | [Measuring release 0.4.1](measuring-release-0.4.1.md), [0.4](measuring-release-0.4.md), and [0.3](measuring-release-0.3.md); [the baseline](00-the-baseline.md); [lending pages](05-lending-pages.md); [epoll or io_uring](06-epoll-or-io-uring.md); [tasks and wakeups](07-tasks-and-wakeups.md); [real round trips](real-round-trips.md); [what a stall costs](11-what-a-stall-costs.md); [wakeups, again](12-wakeups-again.md); [gets and small pages](gets-and-small-pages.md); [turns of the lock](turns-of-the-lock.md); [short pages and slices](short-pages-and-slices.md); [sizes that nobody tuned to](sizes-nobody-tuned-to.md); [where the CPU time goes](where-the-cpu-time-goes.md); [threads that own their connections](threads-that-own-their-connections.md); [extra streams](extra-streams.md); [what the fixes cost](what-the-fixes-cost.md), and [those of 0.3](what-the-fixes-of-0.3-cost.md); [what identity costs](what-identity-costs.md); [signing and encryption](signing-and-encryption.md); [a lone block](a-lone-block.md); [staging on a virtual machine](staging-on-a-virtual-machine.md); [a paired yardstick](a-paired-yardstick.md); [an idle core for each thread](an-idle-core-for-each-thread.md); [timing credits and pinning together](timing-credits-and-pinning-together.md); [lists of pages](page-lists.md); [passes over the paths](passes-over-the-paths.md); [the main job's roofline](the-main-jobs-roofline.md); [where the time goes on one machine](where-the-time-goes-on-one-machine.md); [a shorter first contact](a-shorter-first-contact.md); [a quiet rank](a-quiet-rank.md); [hashing from memory](hashing-from-memory.md) |
 | Figures of older code | [Release 0.3](older-figures/release-0.3.md); [performance](older-figures/performance.md); [scale](older-figures/scale.md); [every result](older-figures/results.md); [what each layer costs](older-figures/layers.md) |
 | RDMA | [Cards and drivers, as their own documents have them](cards-and-drivers-as-documented.md); [RDMA lanes](rdma-lanes.md); [payload by reference](payload-by-reference.md); [the same-host mover](same-host-mover.md); [reading ahead](reading-ahead.md); [RDMA READ on direct lanes](rdma-reads.md); [one thread for references](one-thread-for-references.md) |
 | GPU memory | [Staging device memory](staging-device-memory.md); [landings](landings.md); [a driver that pauses](a-slow-driver.md); [CUDA IPC](cuda-ipc.md) |
