@@ -1,6 +1,6 @@
 # A drain succeeded once a cut-off sender's sessions were forgotten
 
-**Status:** fixed, if one of the sender's questions reaches the drain.
+**Status:** fixed in part: only if one of the sender's questions reaches the drain.
 
 **Found by** a model that read the drain's rules, while it fixed other bugs of drains.
 

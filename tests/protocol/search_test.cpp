@@ -97,6 +97,205 @@ TEST(AFirstContactOnADeadLane, AndOnTheFallbackIfTheWholeFabricIsDead) {
   EXPECT_EQ(rig.dials(kFallback), 1U);
 }
 
+/// The fabric is dead, and a dozen siblings' trains overflow the fallback's queue.
+class AFirstContactBesideTrains : public testing::Test, public FirstContact {
+ protected:
+  static constexpr Duration kQueue = 20ms;
+
+  AFirstContactBesideTrains() {
+    own_budget.note_trip({}, {Of::fallback_connect, kFallback, 100us}, now);
+    answer_datagrams(Watch::Lanes().set(kFallback), kQueue);
+    for (Watch::Member& sibling : siblings) {
+      sibling.turn_to(watch, 0, {});
+      sibling.stand({.since = now, .asking_since = now, .lanes = 0b1111}, now);
+    }
+    advance(300ms);
+    for (int step = 0; step < 1000; ++step) carry();
+  }
+  void overflow() {
+    own_budget.note_trip({}, {Of::fallback_connect, kFallback, kQueue}, now);
+    own_budget.note_loss({}, now, now);
+  }
+  /// For a millisecond, at 100 Mbit/s.
+  void carry() {
+    overflow();
+    siblings.front().note_carried(12'500, now);
+    siblings.front().note_proof(LaneId{kFallback}, kIncarnation, now);
+    advance(1ms);
+  }
+  Duration time_to_dial_the_fallback(bool trains_move) {
+    const Instant began = now;
+    begin();
+    while (dials(kFallback) == 0 && now - began < 10s) trains_move ? carry() : advance(1ms);
+    return now - began;
+  }
+
+  using Of = QuestionBudget::Trip::Of;
+  std::array<Watch::Member, 12> siblings;
+};
+
+TEST_F(AFirstContactBesideTrains, IsNotKeptFromAskingByTheirSigns) {
+  EXPECT_LT(time_to_dial_the_fallback(/*trains_move=*/true), 250ms);
+}
+
+TEST_F(AFirstContactBesideTrains, DoesNotRestForAllThatWaitWithIt) {
+  EXPECT_LT(time_to_dial_the_fallback(/*trains_move=*/false), 250ms);
+}
+
+TEST_F(AFirstContactBesideTrains, NorAfterSecondsInWhichNothingWasCarried) {
+  for (int step = 0; step < 40; ++step, advance(100ms)) overflow();
+  EXPECT_LT(time_to_dial_the_fallback(/*trains_move=*/false), 500ms);
+}
+
+TEST_F(AFirstContactBesideTrains, AsksAgainIfTheQueueLosesItsQuestion) {
+  echo = [this, losses = 1](unsigned lane) mutable {
+    return lane == kFallback && losses-- <= 0 ? std::optional(kQueue) : std::nullopt;
+  };
+  EXPECT_LT(time_to_dial_the_fallback(/*trains_move=*/true), 500ms);
+}
+
+TEST(AFirstContactOnADeadLane, PassesOverALaneWithAQueueWhicheverAnswersLast) {
+  FirstContact rig;
+  ASSERT_EQ(raw(rig.origin.preferred_lane()), 1);
+  rig.begin();
+  rig.advance(kStep);
+  // Both answers are in before it next looks.
+  Watch::Member sibling;
+  sibling.turn_to(rig.watch, 0, {});
+  sibling.stand({.since = rig.now, .lanes = 0b1111}, rig.now);
+  const Instant asked_at = rig.now;
+  sibling.ask(kAllLanes, asked_at);
+  rig.keep_watch();
+  rig.advance(30ms);
+  sibling.ask(Watch::Lanes().set(kFallback), rig.now);
+  rig.keep_watch();
+  rig.watch.handle_answer({2, kIncarnation, asked_at}, rig.now);
+  rig.watch.handle_answer({kFallback, kIncarnation, rig.now}, rig.now);
+  rig.advance(100ms);
+  ASSERT_GE(rig.ends.size(), 2U);
+  EXPECT_EQ(rig.ends.at(1).lane, kFallback);
+}
+
+TEST(AFirstContactOnALongWay, ReachesTheOneLaneThatPassesTcp) {
+  constexpr Duration kTrip = 50ms;
+  for (unsigned sound = 0; sound < 4; ++sound) {
+    FirstContact rig;
+    const Instant began = rig.now;
+    // The first packets on a lane wait for ARP.
+    rig.echo = [&](unsigned /*lane*/) { return rig.now - began < kTrip ? 2 * kTrip : kTrip; };
+    const auto has_connected = [&](const OriginEnd& end) {
+      return end.lane == sound && !end.is_closed() &&
+             rig.now - end.channel->dial.began_at() >= 2 * kTrip;
+    };
+    rig.begin();
+    while (std::ranges::none_of(rig.ends, has_connected) && rig.now - began < 10s) rig.advance(1ms);
+    EXPECT_LT(rig.now - began, 1500ms) << sound;
+  }
+}
+
+TEST(AFirstContactOnALongWay, DialsAFallbackWithoutDatagramsIfTheFabricPassesOnlySmallPackets) {
+  constexpr Duration kTrip = 50ms;
+  FirstContact rig;
+  rig.challenged = true;
+  rig.answer_datagrams(Watch::Lanes(kAllLanes).reset(kFallback), kTrip);
+  rig.put(0, 'a');
+  rig.send();
+  for (const Instant until = rig.now + 4s; rig.now < until && rig.dials(kFallback) == 0;) {
+    rig.advance(kTrip);
+    for (std::size_t at = 0; at < rig.ends.size(); ++at) {
+      OriginEnd& end = rig.ends[at];
+      if (end.is_closed() || rig.now - end.channel->dial.began_at() < kTrip) continue;
+      if (!end.channel->is_up()) {
+        rig.tell(end, forge::welcome());
+        // Its first probe leaves ahead of the work, and all else is stuck behind that.
+      } else if (end.channel->probe.composed_at() < end.channel->dial.began_at() + 3 * kTrip) {
+        rig.tell(end, forge::report(1_s, {0, 0, 0, 0}));
+      }
+    }
+  }
+  EXPECT_GT(rig.dials(kFallback), 0U);
+}
+
+TEST(WorkInAJam, IsLeftToTcpUnlessSomeLaneHasNoQueue) {
+  for (const bool is_clear : {false, true}) {
+    FirstContact rig;
+    rig.origin.set_grace(3s);
+    // It has met the machine, or the grace would be all that it knows of the way.
+    rig.own_budget.note_trip({}, {QuestionBudget::Trip::Of::datagram, 0, 100us}, rig.now);
+    rig.answer_datagrams(rig.all_but_the_first(), is_clear ? kStep : 100ms);
+    rig.begin();
+    rig.advance(1s);
+    EXPECT_EQ(rig.ends.size() > 1, is_clear);
+  }
+}
+
+/// Its node makes many trips through a queue, which loses nothing.
+class AContactBehindAStandingQueue : public testing::Test, public FirstContact {
+ protected:
+  static constexpr Duration kQueue = 130ms;
+
+  AContactBehindAStandingQueue() {
+    using Of = QuestionBudget::Trip::Of;
+    for (unsigned lane = 0; lane < 4; ++lane) {
+      own_budget.note_trip({}, {Of::fabric_connect, lane, 100us}, now);
+      for (int trip = 0; trip < 16; ++trip)
+        own_budget.note_trip({}, {Of::fabric_connect, lane, kQueue}, now);
+    }
+  }
+  /// Its TCP connects, and no more is heard by it.
+  void connect_the_last() {
+    advance(kQueue);
+    origin.handle_connected(*ends.back().channel, now, kQueue);
+  }
+  Duration time_to_dial() {
+    const Instant began = now;
+    for (const std::size_t before = ends.size(); ends.size() == before && now - began < 10s;)
+      advance(1ms);
+    return now - began;
+  }
+};
+
+TEST_F(AContactBehindAStandingQueue, LeavesASecondLaneThatFailsAsSoonAsTheFirst) {
+  answer_datagrams(all_but_the_first(), kQueue);
+  begin();
+  time_to_dial();
+  answer_datagrams(all_but_the_first().reset(ends.back().lane), kQueue);
+  connect_the_last();
+  EXPECT_LT(time_to_dial(), 1s);
+}
+
+TEST_F(AContactBehindAStandingQueue, WaitsForOnlyTheFirstQuestionOnItsOwnLane) {
+  constexpr unsigned kSound = 2;
+  int own_questions = 0;
+  Instant answered_at = kNever;
+  // It answers what is asked between the first two of those.
+  echo = [&](unsigned lane) -> std::optional<Duration> {
+    if (lane == ends.front().lane) ++own_questions;
+    if (lane != kSound || own_questions == 0) return std::nullopt;
+    answered_at = std::min(answered_at, now + kQueue);
+    return kQueue;
+  };
+  begin();
+  connect_the_last();
+  while (dials(kSound) == 0 && !origin.failure()) advance(1ms);
+  EXPECT_GE(own_questions, 2);
+  EXPECT_LT(now - answered_at, kQueue / 2);
+}
+
+TEST_F(AContactBehindAStandingQueue, FindsALaneThatHasComeBackThoughOthersAnswer) {
+  const Instant began = now;
+  bool has_asked = false;
+  echo = [&](unsigned lane) -> std::optional<Duration> {
+    has_asked |= lane == 0 && now - began > 1s;
+    return lane == 0 ? std::nullopt : std::optional(kQueue);
+  };
+  Watch::Member waiting;
+  waiting.turn_to(watch, 0, {});
+  waiting.stand({.since = now, .asking_since = now, .lanes = 0b1111}, now);
+  advance(4s);
+  EXPECT_TRUE(has_asked);
+}
+
 TEST(AFirstContactOnADeadLane, IsNotHeldBackByAnothersQueue) {
   for (const unsigned slow : {0, 2}) {
     FirstContact rig;

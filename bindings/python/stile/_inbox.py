@@ -12,6 +12,7 @@ import sys
 import time
 import weakref
 from collections.abc import AsyncIterator, Iterator
+from typing import TYPE_CHECKING
 
 from . import _core, _waiting, _work
 from ._closing import Closing, Owner
@@ -45,7 +46,7 @@ class Block(Owner):
     on in the inbox's memory.
 
     Its sender is told that it was not released if Ctrl-C, an exit or a cancellation leaves the
-    `with` block, or if the program ends for an exception while it has the block.
+    `with` block, or if an uncaught exception leaves the block to the interpreter's end.
     """
 
     __slots__ = ("_core", "_view", "_released", "id", "sender", "offset", "size_bytes")
@@ -89,8 +90,12 @@ class Block(Owner):
         if "torch" in sys.modules and (view := kept()) is not None:
             weakref.finalize(view, id, memory).atexit = False
 
-    def __enter__(self) -> Block:
-        return self
+    if TYPE_CHECKING:
+
+        def __enter__(self) -> Block: ...
+
+    else:
+        __enter__ = _core.enter  # Ctrl-C in one of Python's would drop the block, as if used.
 
     def __exit__(self, *exception: object) -> None:
         if self._released:

@@ -14,7 +14,7 @@ import numpy as np
 import pytest
 import stile
 from agent_faults_test import Agent
-from support import PATIENCE_S
+from support import PATIENCE_S, eventually
 
 Boxes = tuple[stile.Outbox, stile.Inbox]
 
@@ -105,7 +105,7 @@ def expect_the_lost_block(outbox: stile.Outbox) -> None:
     outbox.flush(PATIENCE_S, until="released")
 
 
-@pytest.mark.parametrize("step", ["await_releases", "flush_released", "raise_loss", "unreleased"])
+@pytest.mark.parametrize("step", ["await_releases", "flush_released", "unreleased", "end_flush"])
 def test_a_flush_that_is_interrupted_as_it_fails_leaves_its_failure_to_the_next(
     boxes: Boxes, monkeypatch: pytest.MonkeyPatch, step: str
 ) -> None:
@@ -122,6 +122,19 @@ def test_a_flush_that_is_interrupted_as_it_fails_leaves_its_failure_to_the_next(
         patch.setattr(stile._core.Outbox, step, interrupted)
         boxes[0].flush(PATIENCE_S, until="released")
     expect_the_lost_block(boxes[0])
+
+
+def test_and_to_a_plain_one(boxes: Boxes, monkeypatch: pytest.MonkeyPatch) -> None:
+    def interrupted(*_: object) -> None:
+        raise KeyboardInterrupt
+
+    outbox, _ = boxes
+    outbox.send(bytes(65))
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(stile._core.Outbox, "unreleased", interrupted)
+        outbox.flush(PATIENCE_S, until="released")
+    with pytest.raises(stile.InvalidArgument, match="too long"):
+        outbox.flush(PATIENCE_S)
 
 
 def test_so_does_a_task_that_is_cancelled_as_it_is_woken(
@@ -217,6 +230,13 @@ def test_a_program_that_dies_with_a_block_has_not_released_it(tmp_path: Path) ->
         ("block.release(); raise MemoryError", True),
         ("with block: raise ValueError", True),
         ("pass", True),
+        pytest.param(
+            "[(block, block := None), sys.exit(1)]",
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, reason="journal/bugs/crashed-receiver-releases-its-blocks.md"
+            ),
+        ),
     ],
 )
 def test_nor_has_one_that_an_exception_ends(end: str, is_released: bool, tmp_path: Path) -> None:
@@ -230,6 +250,34 @@ def test_nor_has_one_that_an_exception_ends(end: str, is_released: bool, tmp_pat
             failure = pytest.raises(stile.Closed, match="ids 7")
             with contextlib.nullcontext() if is_released else failure:
                 outbox.flush(PATIENCE_S, until="released")
+    finally:
+        agent.end(signal.SIGKILL)
+
+
+def test_no_handler_of_signals_runs_as_a_with_block_is_entered(boxes: Boxes) -> None:
+    outbox, inbox = boxes
+    outbox.send(b"block")
+    block, calls = inbox.receive(PATIENCE_S), []
+    sys.setprofile(lambda frame, event, _: event == "call" and calls.append(frame.f_code.co_name))
+    with block as entered:
+        sys.setprofile(None)
+    assert entered is block and calls == []
+
+
+def test_a_burst_of_interrupts_keeps_no_slot_of_a_paused_agent(tmp_path: Path) -> None:
+    (agent := Agent(tmp_path, slots=1024)).start()
+    try:
+        with stile.Node() as node, stile.Outbox(node, agent.address) as outbox:
+            for _ in range(1024):
+                outbox.send(b"block")
+        with stile.Inbox.attach(agent.socket) as inbox:
+            blocks = [inbox.receive(PATIENCE_S) for _ in range(1024)]
+            agent.pause()
+            for block in blocks:
+                with contextlib.suppress(KeyboardInterrupt), block:
+                    raise KeyboardInterrupt
+            agent.process.send_signal(signal.SIGCONT)
+            eventually(lambda: inbox.status().taken == 0)
     finally:
         agent.end(signal.SIGKILL)
 

@@ -1,5 +1,6 @@
 // What an endpoint tells its peer's watch, and learns from it.
 #include <algorithm>
+#include <tuple>
 #include <utility>
 
 #include "protocol/watch/watch.hpp"
@@ -13,6 +14,7 @@ constexpr Duration kGrain = 5ms;
 constexpr Duration kLeastBetweenQuestions = 1ms;
 constexpr Duration kMostBetweenQuestions = 250ms;
 constexpr std::size_t kPacketBytes = 1500;
+constexpr std::uint32_t kPacketsInABatch = 512;
 
 }  // namespace
 
@@ -43,6 +45,9 @@ void Watch::Member::stand(const Standing& standing, Instant now) {
   // Anybody's signs were no signs of the process that it now wants.
   const bool has_chosen =
       standing_.wanted == Incarnation::unknown && standing.wanted != standing_.wanted;
+  // What has come by a lane stays a sign when that lane is withdrawn, or begins to refuse.
+  if (has_joined_ && (standing.lanes != standing_.lanes || standing.refused != standing_.refused))
+    std::ignore = watch.base_of(*this);
   if (!has_joined_ || has_chosen) proved_at_ = answered_at_ = {};
   if (standing.since != standing_.since) must_dial_ = false;
   if (standing.is_held && (!has_joined_ || !standing_.is_held)) unseen_since_ = now;
@@ -81,17 +86,16 @@ Watch::Member::View Watch::Member::look(Instant now) {
   Watch& watch = *watch_;
   const std::lock_guard lock(watch.mutex_);
   const Pace pace = watch.find_pace(now);
-  View view{
-      .since = std::min(watch.start_of(*this), now),
-      .signed_at = watch.base_of(*this),
-      .round_trip = watch.round_trip_,
-      .lag = watch.lag_,
-      .troubled_at = watch.troubled_at_,
-      .is_sparing = watch.way_ != Way::clear,
-      .is_asked = pace.is_asked,
-      .loses = pace.loses,
-      .has_failed = watch.has_failed_,
-      .restraint = watch.way_ == Way::full ? pace.gap * std::max<int>(watch.at_work_, 1) : 0ns};
+  View view{.since = std::min(watch.start_of(*this), now),
+            .signed_at = watch.base_of(*this),
+            .round_trip = watch.round_trip_,
+            .lag = watch.lag_,
+            .troubled_at = watch.troubled_at_,
+            .is_sparing = watch.way_ != Way::clear,
+            .is_asked = pace.is_asked,
+            .loses = pace.loses,
+            .has_failed = watch.has_failed_,
+            .restraint = pace.is_narrow ? pace.gap * std::max<int>(watch.at_work_, 1) : 0ns};
   const bool is_ahead = now < view.since + last_call_after_ + kLastAnswer;
   view.due = view.since + (is_ahead ? last_call_after_ : kPeerDeadline);
   for (unsigned at = 0; at < watch.lanes_.size(); ++at) {
@@ -102,6 +106,7 @@ Watch::Member::View Watch::Member::look(Instant now) {
         (!watch.answers_ || (watch.way_ == Way::clear && lane.owed_since < lane.by_tcp.asked_at));
     view.lanes.at(trade(at)) = {
         .asked_at = watch.wanted_[at] ? now : lane.asked_at,
+        .owed_since = lane.owed_since,
         .proved_at = is_by_tcp ? lane.by_tcp.asked_at : lane.by_datagram.asked_at,
         .answered_at = is_by_tcp ? lane.by_tcp.asked_at + watch.round_trip_ : lane.answered_at,
         .tried_at = lane.tried_at};
@@ -116,10 +121,9 @@ void Watch::Member::ask(Lanes lanes, Instant now) {
   if (lanes.none()) return;
   // Behind a queue, everything is late. But a sibling's signs say nothing of this one's lane.
   const Pace pace = watch.find_pace(now);
-  const Instant since =
-      watch.way_ != Way::full && watch.has_carried_.load(std::memory_order_relaxed)
-          ? standing_.since
-          : std::min(watch.start_of(*this), now);
+  const Instant since = !pace.is_narrow && watch.has_carried_.load(std::memory_order_relaxed)
+                            ? standing_.since
+                            : std::min(watch.start_of(*this), now);
   if (watch.awaits_budget_ || (watch.way_ != Way::clear && now < since + pace.wait)) return;
   const Duration spacing = std::max(kLeastBetweenQuestions, watch.round_trip_);
   for (unsigned at = 0; at < watch.lanes_.size(); ++at) {
@@ -159,6 +163,11 @@ void Watch::Member::note_loss(Instant sent_at, Instant now) {
   watch_->budget_.note_loss(watch_->machine_, sent_at, now);
 }
 
+Instant Watch::Member::siblings_silent_since() {
+  const std::lock_guard lock(watch_->mutex_);
+  return watch_->members_.empty() ? kNever : watch_->start_of(*watch_->members_.front().member);
+}
+
 void Watch::Member::note_dial(LaneId lane, Instant now) {
   const std::lock_guard lock(watch_->mutex_);
   if (const unsigned at = trade(raw(lane)); at < watch_->lanes_.size())
@@ -179,9 +188,17 @@ void Watch::Member::note_connected(LaneId lane, bool is_fallback, Duration round
   watch.budget_.note_carried(1);
 }
 
-void Watch::Member::note_carried(std::size_t bytes) {
-  if (!watch_->has_carried_.load(std::memory_order_relaxed)) watch_->has_carried_ = true;
-  watch_->budget_.note_carried(static_cast<std::uint32_t>(1 + bytes / kPacketBytes));
+void Watch::Member::note_carried(std::size_t bytes, Instant now) {
+  Watch& watch = *watch_;
+  if (!watch.has_carried_.load(std::memory_order_relaxed)) watch.has_carried_ = true;
+  if (!watch.budget_.has_watches()) return;
+  const auto packets = static_cast<std::uint32_t>(1 + bytes / kPacketBytes);
+  watch.budget_.note_carried(packets);
+  // The count may wrap, since that is at a whole number of batches.
+  const std::uint32_t before =
+      watch.load_.fetch_add(static_cast<std::uint16_t>(packets), std::memory_order_relaxed);
+  if (const std::uint32_t batches = (before % kPacketsInABatch + packets) / kPacketsInABatch)
+    watch.budget_.note_load(watch.machine_, batches * kPacketsInABatch, now);
 }
 
 void Watch::Member::note_delivery(Instant at) {
