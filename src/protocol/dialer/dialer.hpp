@@ -191,6 +191,9 @@ class Dialer {
   [[nodiscard]] Instant dial_awaited(Instant now);
   [[nodiscard]] Instant dial_earned(const Step& step, Watch::Lanes answered, const View& view,
                                     Instant now);
+  /// As a dial is earned. `is_dark` if the step's own lane has not answered.
+  void give_up_on(const Step& step, bool is_dark, Watch::Lanes answered, const View& way,
+                  Instant now);
   bool dial_hidden(Watch::Lanes answered, Watch::Lanes in_use, Instant now);
   [[nodiscard]] Instant dial_blind(const Step& step, const View& view, const Times& times);
   [[nodiscard]] Instant call_last(const View& view, Instant now);

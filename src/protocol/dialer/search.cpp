@@ -490,6 +490,19 @@ Instant Dialer::dial_earned(const Step& step, Lanes answered, const View& view, 
 
   STILE_RARE("lanes: an answer earns a dial");
   STILE_RARE_IF(has_connected, "lanes: a connection seems lost");
+  give_up_on(step, is_dark, answered, way, now);
+  if (search_->earned < UINT8_MAX) ++search_->earned;
+  Dial& dial = redial(lane, now).dial;
+  dial.is_earned_ = true;
+  dial.need_ = Dial::Need::usual;
+  // A connection that is merely lost is replaced by this. A lane that has failed needs a stand-in.
+  if (has_failed && is_clear && !lane.fallback && paths_.any_up()) widen_to_fabric();
+  return now + kUsualLag;
+}
+
+void Dialer::give_up_on(const Step& step, bool is_dark, Lanes answered, const View& way,
+                        Instant now) {
+  const bool is_clear = way.round_trip < kFabricGrace + own_lag_;
   // A hello is another matter, since a target may have reasons to keep it waiting.
   // Nor does a dial tell anything of datagrams on other lanes.
   const bool is_vain =
@@ -506,13 +519,6 @@ Instant Dialer::dial_earned(const Step& step, Lanes answered, const View& view, 
     while (dial_hidden(answered, step.in_use, now) && is_barred) {
     }
   }
-  if (search_->earned < UINT8_MAX) ++search_->earned;
-  Dial& dial = redial(lane, now).dial;
-  dial.is_earned_ = true;
-  dial.need_ = Dial::Need::usual;
-  // A connection that is merely lost is replaced by this. A lane that has failed needs a stand-in.
-  if (has_failed && is_clear && !lane.fallback && paths_.any_up()) widen_to_fabric();
-  return now + kUsualLag;
 }
 
 // Lanes that answer and lead nowhere must not hide one that passes no datagrams. So one of the rest
