@@ -1,10 +1,11 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 37 are open, 100 fixed in part and 849 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 38 are open, 101 fixed in part and 854 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
+- [A drain does not end on a node whose fabric is down, if a sender has just ended](drain-on-the-fallback-never-ends.md)
 - [Damage to an agent's file under a block that is still arriving goes unseen](damage-under-an-arriving-block.md)
 - [A dead pod that only a mapped port reaches holds a drain for 48 s](dead-pod-holds-a-drain.md)
 - [A machine behind a queue of seconds collapses from about 80% of its packet rate](deep-queue-collapses-a-machine.md)
@@ -45,6 +46,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [A drain succeeded under the blocks of a sender whose firewall rejects](drain-takes-a-firewall-for-a-death.md)
 - [Python: a program that died of an exception told senders that it had released its blocks](crashed-receiver-releases-its-blocks.md)
 - [A sender told a drain that it had no work, while a new endpoint of its own was still dialling](drain-misses-an-endpoint-that-is-still-dialling.md)
 - [A drain succeeded once a cut-off sender's sessions were forgotten](drain-outlasts-a-cut-off-senders-sessions.md)
@@ -150,6 +152,13 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
+- [Beside trains, short work stood still for two seconds when the fabric fell silent](trains-keep-a-search-from-the-fallback.md)
+- [On a long way, lanes that answered and led nowhere hid a sound one](long-way-hides-a-sound-lane.md)
+- [Writes landed after a drain had succeeded, from a node that was saying goodbye](goodbye-before-work-ends.md)
+- [Children of `multiprocessing` kept a drain from ending](forked-children-hold-a-drain.md)
+- [A dropped Python node said its goodbye with the interpreter's lock held](dropped-node-holds-the-gil.md)
+- [A drain took one refusing port for a death, while its own fabric was down](drain-takes-a-lone-refusal-for-a-death.md)
+- [A drain let go an undialable sender that had never hung up](drain-lets-a-cut-off-undialable-sender-go.md)
 - [After 65,536 lost blocks, a sound sender was told `peer_restarted` for released ones](abandons-fill-the-release-book.md)
 - [A burst of abandoned blocks leaked an agent's slots](abandons-are-dropped.md)
 - [An outbox counted a reset as a rejection, for one receiver in 64](outbox-counts-a-reset-as-a-rejection.md)
@@ -163,9 +172,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 - [After `stile ping` and the loss of a lane, an idle node's drain took 49 s](ping-holds-a-drain-after-a-lane-is-lost.md)
 - [Python: a released flush that was interrupted lost its failure, and the next succeeded](interrupted-released-flush-swallows-its-failure.md)
 - [Python: Ctrl-C in `receive()` lost a block, and its sender was told that it had been released](interrupted-receive-releases-an-unseen-block.md)
-- [A drain succeeded under the blocks of a sender whose firewall rejects](drain-takes-a-firewall-for-a-death.md)
 - [A drain took a moment's refusal, and the silence after it, for a death](drain-takes-a-brief-refusal-for-a-death.md)
-- [A node whose fabric was down could never be drained, once a sender had ended](drain-on-the-fallback-never-ends.md)
 - [A drain succeeded while blocks waited in an inbox that had been closed](drain-ignores-a-closed-inbox.md)
 - [After an `abandon()`, another transfer reported a dead peer 0.5 s late](abandon-puts-off-anothers-deadline.md)
 - [WRITEs into the same bytes land out of order if they go to two agents of one process](two-agents-one-pool-lose-order.md)

@@ -1,6 +1,6 @@
 # A drain succeeded under the blocks of a sender whose firewall rejects
 
-**Status:** fixed, unless the firewall stops the sender's datagrams too.
+**Status:** fixed in part: not if the firewall stops the sender's datagrams too.
 
 **Found by** an independent model that tried to break the fixes of drains. 0.4.0 has it too.
 
