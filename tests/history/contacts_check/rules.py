@@ -1,6 +1,7 @@
 """The rules of checker/ on promise 6, with its limits, for one episode of first contacts."""
 
 import functools
+import itertools
 import operator
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -69,23 +70,23 @@ def peer_failed_takes_two_seconds_without_a_lane(events: list[Event]) -> Iterato
             yield f"failed after {lost_ns // MS} ms with no lane: {contact}"
 
 
-def last_answer_ns(events: list[Event], contact: Event) -> int:
+def answers_ns(events: list[Event], contact: Event, start: int, end: int) -> list[int]:
     """As in checker/. Only an old endpoint can still be owed bytes from before its work began."""
     if contact["is_first"]:
-        return 0
+        return []
     port = PORT + contact["rank"]
     times = (each["at_ns"] for each in of(events, "answer") if each["port"] == port)
-    return max((at_ns for at_ns in times if at_ns < contact["at_ns"]), default=0)
+    return sorted(at_ns for at_ns in times if start < at_ns < end)
 
 
 def two_seconds_without_a_lane_end_every_operation(events: list[Event]) -> Iterator[str]:
     for contact in of(events, "contact"):
         for start, end in without_a_lane(events, contact, "at_least").clip(*span(contact)):
             start += IN_FLIGHT_NS if start > contact["since_ns"] else 0
-            if (answered_ns := last_answer_ns(events, contact)) < end:
-                start = max(start, answered_ns)
-            if (waited_ns := (~gaps(events)).within(start, end)) > OVERDUE_NS:
-                yield f"waited {waited_ns // MS} ms with no lane: {contact}"
+            moments = [start, *answers_ns(events, contact, start, end), end]
+            for silence in itertools.pairwise(moments):
+                if (waited_ns := (~gaps(events)).within(*silence)) > OVERDUE_NS:
+                    yield f"waited {waited_ns // MS} ms with no lane: {contact}"
 
 
 def work_moves_to_a_lane_that_works(events: list[Event]) -> Iterator[str]:
@@ -125,8 +126,11 @@ def _forge(code: str, shift_ns: int = 0) -> Callable[[list[Event]], list[Event]]
 def _forge_a_late_failure(events: list[Event]) -> list[Event]:
     stop = next(fault for fault in of(events, "fault") if fault["name"] == "stop")
     since_ns = stop["at_least"][0]
-    times = {"since_ns": since_ns, "at_ns": since_ns + OVERDUE_NS + MS, "is_first": False}
-    return [stop, {"is_a": "contact", "rank": stop["ranks"][0], "code": "PeerFailed", **times}]
+    rank, overdue_ns = stop["ranks"][0], since_ns + OVERDUE_NS + MS
+    # It comes too late to excuse the silence before it.
+    answer = {"is_a": "answer", "port": PORT + rank, "at_ns": overdue_ns}
+    times = {"since_ns": since_ns, "at_ns": overdue_ns + MS, "is_first": False}
+    return [stop, answer, {"is_a": "contact", "rank": rank, "code": "PeerFailed", **times}]
 
 
 # For each rule, a history that it must object to, made from an episode that has stopped peers.
