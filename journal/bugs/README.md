@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 38 are open, 101 fixed in part and 854 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 38 are open, 103 fixed in part and 852 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -46,6 +46,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 ## Fixed in part
 
+- [On a long way, lanes that answered and led nowhere hid a sound one](long-way-hides-a-sound-lane.md)
+- [Children of `multiprocessing` kept a drain from ending](forked-children-hold-a-drain.md)
 - [A drain succeeded under the blocks of a sender whose firewall rejects](drain-takes-a-firewall-for-a-death.md)
 - [Python: a program that died of an exception told senders that it had released its blocks](crashed-receiver-releases-its-blocks.md)
 - [A sender told a drain that it had no work, while a new endpoint of its own was still dialling](drain-misses-an-endpoint-that-is-still-dialling.md)
@@ -153,9 +155,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 ## Fixed
 
 - [Beside trains, short work stood still for two seconds when the fabric fell silent](trains-keep-a-search-from-the-fallback.md)
-- [On a long way, lanes that answered and led nowhere hid a sound one](long-way-hides-a-sound-lane.md)
 - [Writes landed after a drain had succeeded, from a node that was saying goodbye](goodbye-before-work-ends.md)
-- [Children of `multiprocessing` kept a drain from ending](forked-children-hold-a-drain.md)
 - [A dropped Python node said its goodbye with the interpreter's lock held](dropped-node-holds-the-gil.md)
 - [A drain took one refusing port for a death, while its own fabric was down](drain-takes-a-lone-refusal-for-a-death.md)
 - [A drain let go an undialable sender that had never hung up](drain-lets-a-cut-off-undialable-sender-go.md)

@@ -1,6 +1,6 @@
 # Children of `multiprocessing` kept a drain from ending
 
-**Status:** fixed, for children that return. No release had it.
+**Status:** fixed in part: only for children that return. No release had it.
 
 **Found by** an independent model that tried to break the fixes of drains.
 

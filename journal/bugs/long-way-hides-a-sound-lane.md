@@ -1,6 +1,6 @@
 # On a long way, lanes that answered and led nowhere hid a sound one
 
-**Status:** the failures are fixed, and were never released. The search is still slower there than that of 0.4.0.
+**Status:** fixed in part: the failures are, and were never released. The search is still slower there than that of 0.4.0.
 
 **Found by** an independent model that tested two real processes on idle lanes, with a round trip of 50 ms.
 

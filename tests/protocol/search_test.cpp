@@ -148,7 +148,7 @@ TEST_F(AFirstContactBesideTrains, NorAfterSecondsInWhichNothingWasCarried) {
 }
 
 TEST_F(AFirstContactBesideTrains, AsksAgainIfTheQueueLosesItsQuestion) {
-  echo = [this, losses = 1](unsigned lane) mutable {
+  echo = [losses = 1](unsigned lane) mutable {
     return lane == kFallback && losses-- <= 0 ? std::optional(kQueue) : std::nullopt;
   };
   EXPECT_LT(time_to_dial_the_fallback(/*trains_move=*/true), 500ms);
