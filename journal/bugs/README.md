@@ -1,6 +1,6 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 38 are open, 103 fixed in part and 852 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 38 are open, 103 fixed in part and 853 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
@@ -154,6 +154,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
+- [After a peer's restart, sound first contacts waited for most of a minute on an idle link](stale-contacts-keep-a-window-at-one-place.md)
 - [Beside trains, short work stood still for two seconds when the fabric fell silent](trains-keep-a-search-from-the-fallback.md)
 - [Writes landed after a drain had succeeded, from a node that was saying goodbye](goodbye-before-work-ends.md)
 - [A dropped Python node said its goodbye with the interpreter's lock held](dropped-node-holds-the-gil.md)

@@ -313,6 +313,20 @@ TEST_F(AnEndpointOfAnOverloadedNode, GivesUpItsPlaceIfItsPeerIsSilentAndFailsInT
   EXPECT_THAT(rig.from.outcomes(), ElementsAre(Errc::peer_failed));
 }
 
+TEST_F(AnEndpointOfAnOverloadedNode, LetsMoreStartIfItMeetsASuccessorAndNoAnswerIsLate) {
+  begin_to_wait();
+  drive(3s);
+  for (std::uint64_t peer = 3; peer < 9; ++peer) ask(peer);
+  peer_lives = false;
+  admission.leave(claims[0], now);
+  drive(kStep);
+  ASSERT_EQ(turn.state(), State::placed);
+  rig.from.tell(raw(rig.from.ends.back().channel->lane), forge::welcome(wire::Verdict::stranger));
+  drive(kStep);
+  ASSERT_THAT(rig.from.outcomes(), ElementsAre(Errc::peer_restarted));
+  EXPECT_GT(placed(), 1);
+}
+
 TEST_F(AnEndpointOfAnOverloadedNode, NeedsNoPlaceIfItIsConnectedAndSoFailsInTwoSeconds) {
   overload();
   ask(1);

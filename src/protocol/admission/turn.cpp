@@ -179,6 +179,10 @@ void Turn::settle(Instant now) noexcept {
   // Only follow() may set the origin going again.
   if (must_move_on()) return handle_placed();
   if (origin_.has_work() && !has_made_contact()) return;
+  // One that fails with nothing to report says as little of a queue as one that is silent. A window
+  // that heard of neither would never grow.
+  if (phase_ == Phase::placed && origin_.failure() && sampled_at_ < since_)
+    admission_.time_out(*this, now, /*has_connected=*/true);
   admission_.leave(*this, now);
   if (origin_.has_work()) return establish(now);
   enter(Phase::idle, now);
