@@ -13,5 +13,5 @@ for _ in range(4000):
     kept.append(inbox.receive())
     if len(kept) > (0 if CONTROL else 600):
         kept.popleft().release()
-    lag = max(lag, len(outbox._work.core.unreleased()) - len(kept))
+    lag = max(lag, len(outbox._work.core.unreleased(0)) - len(kept))
 verdict(lag > 320, f"unreleased() listed {lag} blocks that had been released, where 256 may lag")
