@@ -8,6 +8,7 @@
 
 **Cause.** A full book forgot whole streams, the oldest first, whether or not they had lost anything.
 
-**Fix.** It forgets the older half of what the fullest stream has lost. Only a question about those gets `peer_restarted`.
+**Fix.** It forgets the older half of the stalest stream that has lost any. Only a question about those gets `peer_restarted`.
+At first it chose the fullest stream. A second tester spread the losses over 2,304 outboxes, and the fullest was then a sound sender's, at every flush.
 
-**Test.** `AReleaseBook.ThatIsFullForgetsOnlyOldLosses`.
+**Test.** `AReleaseBook.ThatIsFullForgetsOnlyOldLosses`, and the test after it.

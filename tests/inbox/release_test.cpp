@@ -47,6 +47,19 @@ TEST(AReleaseBook, ThatIsFullForgetsOnlyOldLosses) {
   EXPECT_EQ(ask({2, kLast}).as<handoff::ReleaseAnswer>().value().lost[0], 1U);
 }
 
+TEST(AReleaseBook, NorBlocksThatAreHeldIfTheLossesAreSpreadOverManyStreams) {
+  const Address sender{.incarnation = 1};
+  handoff::ReleaseBook book;
+  for (std::uint64_t count = 0; count < handoff::ReleaseBook::kMostLost; ++count) {
+    const handoff::BlockName lost{1, 2 + count / 32, 1 + count % 32};
+    book.add(lost);
+    book.lose(lost, Instant());
+  }
+  for (std::uint64_t serial = 1; serial <= 100; ++serial) book.add({1, 1, serial});
+  const handoff::ReleaseQuestion question{1, 1};
+  EXPECT_EQ(book.handle({sender}, std::as_bytes(std::span(&question, 1))).status, Errc::ok);
+}
+
 TEST_F(Releases, AreAwaitedInAnyOrder) {
   deliver(outbox, 10, 13);
   std::optional<Block> held = next(*inbox);

@@ -48,10 +48,12 @@ void ReleaseBook::add(const BlockName& block) {
   if (unreleased_ > most_unreleased_) forget_some();
 }
 
-// The older half of the stream that has most. Its sender has probably heard of them.
+// The older half of the stalest stream that has lost any. Its sender has probably heard of them.
 void ReleaseBook::forget_some() {
-  Stream& stream = *std::ranges::max_element(
-      by_age_, {}, [](const Stream& each) { return each.lost_at.size(); });
+  const auto found = std::ranges::find_if(by_age_, [](const Stream& each) {
+    return std::ranges::any_of(each.lost_at, [](const auto& it) { return it.second != kNever; });
+  });
+  Stream& stream = found != by_age_.end() ? *found : by_age_.back();
   for (std::size_t left = (stream.lost_at.size() + 1) / 2; left > 0; --left, --unreleased_)
     stream.known_from = stream.lost_at.extract(stream.lost_at.begin()).key() + 1;
 }
