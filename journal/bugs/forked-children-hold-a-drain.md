@@ -1,6 +1,6 @@
 # Children of `multiprocessing` kept a drain from ending
 
-**Status:** fixed in part: only for children that return. No release had it.
+**Status:** fixed in part: only for children that return, with [no daemon thread](forked-child-releases-unused-blocks.md). No release had it.
 
 **Found by** an independent model that tried to break the fixes of drains.
 

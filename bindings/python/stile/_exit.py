@@ -52,6 +52,11 @@ def skips_exit_handlers() -> bool:
     return frame is not None and "atexit" not in frame.f_globals
 
 
+def has_daemon_threads() -> bool:
+    """Of the program's, once `threading` has joined the others."""
+    return any(each.daemon and _was_started_by_threading(each) for each in threading.enumerate())
+
+
 def in_place_of_an_exit(call: Callable[[], None]) -> None:
     """In a child that was forked by a thread, makes the call once all its threads have ended.
 

@@ -328,7 +328,10 @@ def _at_exit() -> None:
 def _after_threads() -> None:
     """A child of multiprocessing may end without atexit, and still owes a drain its goodbye."""
     _work.at_exit()
-    for node in _listed_nodes.valuerefs() if _exit.skips_exit_handlers() else ():
+    # A thread that still runs would get Closed, and let go of blocks that it has not used.
+    if not _exit.skips_exit_handlers() or _exit.has_daemon_threads():
+        return
+    for node in _listed_nodes.valuerefs():
         if (alive := node()) is not None and not alive.closed:
             alive._core.close()  # All else ends with the process, as it would have.
 

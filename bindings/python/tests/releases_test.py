@@ -254,6 +254,33 @@ def test_nor_has_one_that_an_exception_ends(end: str, is_released: bool, tmp_pat
         agent.end(signal.SIGKILL)
 
 
+def test_nor_has_a_forked_childs_daemon_thread_when_the_child_returns(tmp_path: Path) -> None:
+    source = """if True:
+        import multiprocessing, stile, sys, threading
+        def job():
+            node, has_one = stile.Node(), threading.Semaphore(0)
+            def work():
+                with stile.Inbox.attach(sys.argv[1]).receive():
+                    has_one.release()
+                    while True:
+                        node.snapshot()
+            for _ in range(8):
+                threading.Thread(target=work, daemon=True).start()
+                has_one.acquire()
+        multiprocessing.get_context("fork").Process(target=job).start()
+    """
+    (agent := Agent(tmp_path)).start()
+    try:
+        with stile.Node() as node, stile.Outbox(node, agent.address) as outbox:
+            for _ in range(8):
+                outbox.send(b"block")
+            subprocess.run([sys.executable, "-c", source, agent.socket], timeout=PATIENCE_S)
+            with pytest.raises(stile.Closed, match="8 blocks"):
+                outbox.flush(PATIENCE_S, until="released")
+    finally:
+        agent.end(signal.SIGKILL)
+
+
 def test_no_handler_of_signals_runs_as_a_with_block_is_entered(boxes: Boxes) -> None:
     outbox, inbox = boxes
     outbox.send(b"block")
