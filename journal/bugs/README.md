@@ -1,10 +1,11 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 38 are open, 103 fixed in part and 853 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 39 are open, 103 fixed in part and 855 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
+- [A flap of one lane keeps a drain from ending, if its client cannot be dialled](lane-flap-holds-a-drain.md)
 - [A drain does not end on a node whose fabric is down, if a sender has just ended](drain-on-the-fallback-never-ends.md)
 - [Damage to an agent's file under a block that is still arriving goes unseen](damage-under-an-arriving-block.md)
 - [A dead pod that only a mapped port reaches holds a drain for 48 s](dead-pod-holds-a-drain.md)
@@ -154,6 +155,8 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
+- [A second `stile drain` ignored the questions that had come since the first timed out](second-drain-forgets-the-questions.md)
+- [A forked child that returned released the blocks that its daemon threads were using](forked-child-releases-unused-blocks.md)
 - [After a peer's restart, sound first contacts waited for most of a minute on an idle link](stale-contacts-keep-a-window-at-one-place.md)
 - [Beside trains, short work stood still for two seconds when the fabric fell silent](trains-keep-a-search-from-the-fallback.md)
 - [Writes landed after a drain had succeeded, from a node that was saying goodbye](goodbye-before-work-ends.md)

@@ -102,12 +102,12 @@ void Drainer::Sender::hear(const Presence& found, const SignsOfLife::Signs& sign
                                ? now
                                : std::max(signs.answered_at, signs.asked_at);
   is_behind_a_firewall |= absent_since <= heard_at - kLastWords;
-  if (presence.is_connected || found.is_connected ||
-      found.received_bytes > presence.received_bytes) {
-    seen_at = now;
+  // The last look may have been by an earlier call, long ago.
+  if (const Instant until = found.is_connected ? now : found.hung_up_at; until > seen_at) {
+    seen_at = until;
     has_outlived_its_hangup = false;
   }
-  if (has_had_work && !presence.is_connected && signs.asked_at != Instant()) {
+  if (has_had_work && !found.is_connected && signs.asked_at != Instant()) {
     seeks_until = signs.asked_at + protocol::kSessionKept;
     has_outlived_its_hangup |= signs.asked_at - kLastWords >= seen_at;
   }
@@ -237,6 +237,7 @@ bool Drainer::survey(Node& node) {
     for (const auto& lane : origin.lanes) presence.received_bytes += lane.received_bytes;
     presence.is_connected |= origin.connections > 0;
     presence.was_cut_off |= session->was_cut_off();
+    presence.hung_up_at = std::max(presence.hung_up_at, session->last_hangup());
   }
   for (auto& [process, sender] : senders_) {
     Presence& presence = found[process];

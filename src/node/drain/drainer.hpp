@@ -46,6 +46,7 @@ class Drainer {
     std::uint64_t received_bytes = 0;
     bool is_connected = false;
     bool was_cut_off = false;  ///< A session's last connection ended, and not by its doing.
+    Instant hung_up_at{};      ///< The latest connection to end did.
   };
 
   /// It is taken for gone only on evidence. Silence is none, and nor is a connection's end: it may

@@ -199,11 +199,6 @@ std::optional<protocol::wire::Welcome> Session::plead_busy(const protocol::wire:
       .clock = os::boot_time()};
 }
 
-Instant Session::last_hangup() const {
-  const std::lock_guard lock(mutex_);
-  return last_hangup_;
-}
-
 bool Session::has_hung_put() {
   const std::lock_guard lock(mutex_);
   return target_.has_hung_put();

@@ -41,7 +41,7 @@ class Session final : public std::enable_shared_from_this<Session>,
     void note_caller(Address address) const { session_.calls_.set_caller(std::move(address)); }
     /// The latest counts, and it may be one that is only presumed, and still to come.
     void note_hangup(Instant at) const {
-      session_.last_hangup_ = std::max(session_.last_hangup_, at);
+      session_.last_hangup_ = std::max(session_.last_hangup(), at);
     }
     /// If not its origin, then that may think that the connection is still up.
     void note_who_hung_up(bool is_origin) const {
@@ -98,7 +98,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   /// Ahead of a hello of this session's, from that node: ends the node's eras that the hello's
   /// cutoff names. It throws HeldUp until their copies are over.
   void collect_debt(const lanes::PublicKey& node, const protocol::wire::Hello& hello);
-  [[nodiscard]] Instant last_hangup() const;
+  [[nodiscard]] Instant last_hangup() const { return last_hangup_; }
   [[nodiscard]] bool has_hung_put();
   /// Its origin's node, with no lanes before the first hello. Nothing while a slow page has the
   /// lock.
@@ -160,7 +160,7 @@ class Session final : public std::enable_shared_from_this<Session>,
   InboundHealth health_;
   std::atomic<std::size_t> departed_bytes_{0};
   std::atomic<Instant> watched_until_{};
-  Instant last_hangup_{};
+  std::atomic<Instant> last_hangup_{};  // It changes only under the lock.
   const lanes::Credentials* told_ = nullptr;
 };
 
