@@ -18,6 +18,6 @@ crowd and rest (incast and pacing delay), seal (record header), parcel (block), 
 | RDMA | [Cards and drivers, as their own documents have them](cards-and-drivers-as-documented.md); [RDMA lanes](rdma-lanes.md); [payload by reference](payload-by-reference.md); [the same-host mover](same-host-mover.md); [reading ahead](reading-ahead.md); [RDMA READ on direct lanes](rdma-reads.md); [one thread for references](one-thread-for-references.md) |
 | GPU memory | [Staging device memory](staging-device-memory.md); [landings](landings.md); [a driver that pauses](a-slow-driver.md); [CUDA IPC](cuda-ipc.md) |
 | Scale | [Sharing the threads](sharing-the-threads.md); [shares that shrink](shares-that-shrink.md); [receiver credit](receiver-credit.md); [the three failures, again](the-three-failures-again.md); [a storm of dials](a-storm-of-dials.md); [one object for a peer](one-object-for-a-peer.md); [one lane first](one-lane-first.md); [a cold train](a-cold-train.md); [a fleet of 4,096](a-fleet-of-4096.md); [when a split heals](when-a-split-heals.md); [descriptors and queues](descriptors-and-queues.md); [probes and redials](probes-and-redials-under-load.md); [closing idle connections](closing-idle-connections.md); [what an idle peer costs](what-an-idle-peer-costs.md); [deadlines on a busy node](09-deadlines-on-a-busy-node.md); [windows of admission](admission-windows.md); [the new search](the-new-search.md), [its dials](dials-that-answers-earn.md), [on real processes](the-search-on-real-processes.md), and [landing it](landing-the-new-search.md); [a budget for repeats](a-budget-for-repeats.md); [which extra dials are left](what-extra-dials-are-left.md); [admission on separate machines](admission-on-separate-machines.md); [weights go along a line](weights-in-a-line.md); [credits in an all-to-all](credits-in-an-all-to-all.md); [a cache of connections](a-cache-of-connections.md); [where the time goes in a fleet](where-the-time-goes-in-a-fleet.md); [what a full queue is](what-a-full-queue-is.md); [a fair limit for the fleet](a-fair-limit-for-the-fleet.md); [a cold train at full size](a-cold-train-at-full-size.md) |
-| Evidence | [Fuzzing](02-fuzzing.md); [a million seeds](03-a-million-seeds.md); [the history check](08-the-history-check.md), and [again](10-the-history-check-again.md); [counting from the last progress](counting-from-the-last-progress.md); [judging time](judging-time.md); [a gate that can be trusted](a-gate-that-can-be-trusted.md); [a check before each commit](a-check-before-each-commit.md); [racing the endings](racing-the-endings.md); [flipping bits under load](flipping-bits-under-load.md); [tests that failed by chance](tests-that-failed-by-chance.md); [undoing what was eased](undoing-what-was-eased.md); [are the replaced tests as strict?](are-the-replaced-tests-as-strict.md); [every bug found, and how](bugs-found.md); [two chance failures](two-chance-failures-under-tsan.md); [trying to break identity and transfers](breaking-identity-and-transfers.md), [the handoff](breaking-the-handoff.md), and [names, NIXL and RDMA](breaking-names-nixl-and-rdma.md); [checking every promise](checking-every-promise.md); [a slow thread is not a slow lane](a-slow-thread-is-not-a-slow-lane.md); [where the gate's time goes](where-the-gates-time-goes.md); [the second reading for 0.4](second-reading-for-0.4.md); [faults against 0.4](faults-against-0.4.md); [faults against lists, weights and drains](faults-against-lists-weights-and-drains.md); [the engines against 0.4](engines-against-0.4.md); [requiring the old scenes](requiring-the-old-scenes.md); [checking release 0.4](checking-release-0.4.md) |
+| Evidence | [Fuzzing](02-fuzzing.md); [a million seeds](03-a-million-seeds.md); [the history check](08-the-history-check.md), and [again](10-the-history-check-again.md); [counting from the last progress](counting-from-the-last-progress.md); [judging time](judging-time.md); [a gate that can be trusted](a-gate-that-can-be-trusted.md); [a check before each commit](a-check-before-each-commit.md); [racing the endings](racing-the-endings.md); [flipping bits under load](flipping-bits-under-load.md); [tests that failed by chance](tests-that-failed-by-chance.md); [undoing what was eased](undoing-what-was-eased.md); [are the replaced tests as strict?](are-the-replaced-tests-as-strict.md); [every bug found, and how](bugs-found.md); [two chance failures](two-chance-failures-under-tsan.md); [trying to break identity and transfers](breaking-identity-and-transfers.md), [the handoff](breaking-the-handoff.md), and [names, NIXL and RDMA](breaking-names-nixl-and-rdma.md); [checking every promise](checking-every-promise.md); [a slow thread is not a slow lane](a-slow-thread-is-not-a-slow-lane.md); [where the gate's time goes](where-the-gates-time-goes.md); [the second reading for 0.4](second-reading-for-0.4.md); [faults against 0.4](faults-against-0.4.md); [faults against lists, weights and drains](faults-against-lists-weights-and-drains.md); [the engines against 0.4](engines-against-0.4.md); [requiring the old scenes](requiring-the-old-scenes.md); [checking release 0.4](checking-release-0.4.md), and [0.4.1](checking-release-0.4.1.md) |
 | Bindings | [A C API and a package](a-c-api-and-a-package.md); [Python's lifetimes](python-lifetimes.md); [raw addresses](raw-addresses.md); [a libfabric provider](a-libfabric-provider.md); [an index is a process](an-index-is-a-process.md); [whose key it is](whose-key-it-is.md); [NIXL over transfers](nixl-over-transfers.md), and [its order and lost notifications](nixl-order-and-lost-notifications.md); [an aborted request's blocks](blocks-of-an-aborted-request.md); [locking a torch storage](locking-a-torch-storage.md); [NIXL's listen port](nixl-listen-port.md); [NIXL's dead peers](nixl-dead-peers.md); [the Mooncake engine in C++](the-mooncake-engine-in-cpp.md) |
 | Operations | [Names in etcd](names-in-etcd.md); [the later claim wins](the-later-claim-wins.md); [thousands of names](thousands-of-names.md); [a name is a lease](a-name-is-a-lease.md); [watching a node](watching-a-node.md); [ranks on one host](ranks-on-one-host.md); [rotating keys](rotating-keys.md); [what etcd forgets](what-etcd-forgets.md); [a drain is a call](drain-by-a-call.md); [explaining a transfer, and checking a link](explaining-transfers-and-links.md); [a drain needs a word](a-drain-needs-a-word.md) |

@@ -199,3 +199,19 @@ Also the third sitting.
 | ...handoffs a second; CPU, s; peers reported as failed | 40,960 40,960 40,960; 146 141 136; 0 0 0 |
 
 Beside [0.4's sitting](measuring-release-0.4.md#is-any-row-worse-by-5), on another machine, the p99 among 4,096 processes has fallen from 17.5 ms to 3.1. `kill`'s slowest recovery has risen from 13.0 to 16.7, and `stall`'s backlog from 115 to 144, with its control from 102 to 126.
+
+## After the last fixes
+
+e3395a04 against 0.4.0, in turn, on an EPYC whose host withheld up to 7% of its time in the first and third pairs. The fixes after it touch only admission, drains and Python.
+
+| | 0.4.0 | e3395a04 |
+|---|---|---|
+| The main job's p99, ms | 340 178 248 | 398 170 243 |
+| ...one socket's, in the same runs | 281 206 274 | 260 214 209 |
+| ...CPU a handoff, ms | 4.01 3.62 4.07 | 4.00 3.54 3.97 |
+| A stream, GB/s | 14.9 19.4 16.1 | 9.6 20.0 14.2 |
+| ...fenced | 8.4 11.7 9.4 | 9.5 11.7 9.5 |
+| A lone fenced block, µs | 608 561 567 | 609 570 626 |
+| A dead link's pause: the median; the worst, ms | 3.8 3.7 4.3; 4.5 4.9 4.7 | 3.8 3.7 4.5; 7.4 4.4 5.1 |
+
+In the quiet pair they are level. In the other two the new stream is slower, by 35% and 12%, and the host withheld more from it: 7 and 4%, against 3 and 2%.

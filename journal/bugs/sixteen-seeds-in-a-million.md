@@ -1,6 +1,6 @@
 # Sixteen seeds in a million miss a deadline or a sound lane
 
-**Status:** fixed in part. Four are open. They were found by the first million seeds of [the watch](../the-new-search.md).
+**Status:** fixed in part. Four are open, and a fifth has come. They were found by the first million seeds of [the watch](../the-new-search.md).
 
 **How it shows.** Only the checkers of time object. No seed has a wrong byte, a broken order, a repeated atomic or a late write.
 
@@ -23,7 +23,7 @@ In two of the first three the watch woke an endpoint ahead of its timer, which a
 | 385649, 529978, 592862 (open) | The origin is stopped when its two seconds are already over. The excuse moves its start, so the last call is made anew, on top of overtime that has been spent |
 | 153228 (open) | Work stays on a connection that has been mute for 3 s, while three others answer. By reading, [the budget for repeats](../a-budget-for-repeats.md) refuses to move it |
 
-The fixed ones are required tests. Changes to the search move the faults of every seed, so others may have taken their places: none has in the first 200,000.
+The fixed ones are required tests. Changes to the search move the faults of every seed, and in the whole million one other has taken a place. In 686761 work stands still for 1.3 s, which is not traced.
 Seeds 1003509 and 1052796 stand still for a second, and did before too. Each has a pause of 100 ms that passes for a round trip, so that mistake is cured only where the step's own lane had answered before it.
 
 The hundred thousand from 400,001 also broke the bound on retransmissions that slow threads cause, with 46 of 4,415 seeds. The whole million keeps it.

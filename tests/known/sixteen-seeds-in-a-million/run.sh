@@ -3,7 +3,7 @@
 # A change to the protocol moves them: `./dev sim` finds others.
 set -u
 shown=()
-for seed in 153228 385649 529978 592862 1003509 1052796; do
+for seed in 153228 385649 529978 592862 686761 1003509 1052796; do
   said=$("$1/stile-sim" --first $seed --seeds 1 --threads 1 2>&1) && continue
   if ! grep -E -m 1 '^seed .*(peer_failed (came|is) [0-9]+ ms|though lane [0-9]+ was sound)' <<<"$said"; then
     echo "$said" | tail -n 3
