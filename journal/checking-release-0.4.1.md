@@ -21,6 +21,8 @@ The history's client now [sees all its sockets](bugs/history-missed-half-the-soc
 | A million seeds | [Five fail](bugs/sixteen-seeds-in-a-million.md), all on time |
 | Planted bugs | 139 of 139 are caught |
 | Ray, and vLLM at sizes 1 and 2, under faults | Pass, before the last fixes of drains and admission |
+| An independent record of requests, on fae070f4 | No lost data or wrong answer in 52 million operations and 1,293 faults, with overload, movers and nodes of 0.4.0, nor in weights, inboxes, drains, NIXL or Mooncake. It found [a late verdict](bugs/two-paused-peers-put-off-a-failure.md) and [a standstill](bugs/past-pause-holds-a-failover.md) |
+| The saturated history, and the congested one under ASan | Seven runs each held, with verdicts within 2,197 ms |
 | A GPU | None was to be had |
 
 One run of the gate met a host that withheld cores for over 80% of the first histories' time. Three were not judged. The fourth, under TSan, broke no rule but failed, since no handoff was both applied and failed while answers were lost: its nodes ran so little that no two seconds were up. Other runs have 22 to 57 such handoffs. The test is unchanged.

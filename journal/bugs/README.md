@@ -1,10 +1,12 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 39 are open, 103 fixed in part and 855 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 41 are open, 103 fixed in part and 855 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
+- [After two peers have paused together, one that is cut off is reported after up to 10 s](two-paused-peers-put-off-a-failure.md)
+- [After a peer's long pause, a transfer can stand still for as long again beside a sound fallback](past-pause-holds-a-failover.md)
 - [A flap of one lane keeps a drain from ending, if its client cannot be dialled](lane-flap-holds-a-drain.md)
 - [A drain does not end on a node whose fabric is down, if a sender has just ended](drain-on-the-fallback-never-ends.md)
 - [Damage to an agent's file under a block that is still arriving goes unseen](damage-under-an-arriving-block.md)
