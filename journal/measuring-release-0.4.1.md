@@ -202,7 +202,7 @@ Beside [0.4's sitting](measuring-release-0.4.md#is-any-row-worse-by-5), on anoth
 
 ## After the last fixes
 
-e3395a04 against 0.4.0, in turn, on an EPYC whose host withheld up to 7% of its time in the first and third pairs. The fixes after it touch only admission, drains and Python.
+e3395a04 against 0.4.0, in turn, on an EPYC whose host withheld up to 7% of its time in the first and third pairs. The fixes after it touch only admission, late answers to questions, drains and inboxes.
 
 | | 0.4.0 | e3395a04 |
 |---|---|---|

@@ -1,11 +1,10 @@
 # Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. 41 are open, 103 fixed in part and 855 fixed.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. 40 are open, 103 fixed in part and 856 fixed.
 [Known issues](../../docs/known-issues.md) has what is left, and a few more [are suspected](unconfirmed.md). Earlier bugs are in [one list](../bugs-found.md).
 
 ## Open
 
-- [After two peers have paused together, one that is cut off is reported after up to 10 s](two-paused-peers-put-off-a-failure.md)
 - [After a peer's long pause, a transfer can stand still for as long again beside a sound fallback](past-pause-holds-a-failover.md)
 - [A flap of one lane keeps a drain from ending, if its client cannot be dialled](lane-flap-holds-a-drain.md)
 - [A drain does not end on a node whose fabric is down, if a sender has just ended](drain-on-the-fallback-never-ends.md)
@@ -157,6 +156,7 @@ The title is of the whole bug. The entry's first lines say what is left.
 
 ## Fixed
 
+- [After two peers have paused together, one that is cut off was reported after up to 10 s](two-paused-peers-put-off-a-failure.md)
 - [A second `stile drain` ignored the questions that had come since the first timed out](second-drain-forgets-the-questions.md)
 - [A forked child that returned released the blocks that its daemon threads were using](forked-child-releases-unused-blocks.md)
 - [After a peer's restart, sound first contacts waited for most of a minute on an idle link](stale-contacts-keep-a-window-at-one-place.md)

@@ -104,11 +104,13 @@ void QuestionBudget::note_trip(PeerKey machine, const Trip& trip, Instant now) {
   }
   record.late_since = queue < kUsualLag ? kNever : std::min(record.late_since, now);
   // A pause at either end makes late only what had been asked before its end.
-  // But two machines are not paused together.
+  // But two machines are seldom paused together. If they were, later questions show it, since they
+  // are answered along with the first.
+  const bool corrects = record.timed_at >= record.late_since && trip.took < record.round_trip;
   const bool is_shared =
       queue >= kLapse && late_machine_ != machine && now - late_at_ < kStableAfter;
   if (queue >= kLapse) std::tie(late_machine_, late_at_) = std::pair(machine, now);
-  if (record.late_since != kNever && is_datagram && !is_shared &&
+  if (record.late_since != kNever && is_datagram && !is_shared && !corrects &&
       now - trip.took < record.late_since)
     return;
   record.round_trip = trip.took;
